@@ -66,6 +66,7 @@ var (
 	_ core.SnapshotAdvisor = (*Machine)(nil)
 	_ core.CapabilityGate  = (*Machine)(nil)
 	_ core.Digester        = (*Machine)(nil)
+	_ core.FastForwarder   = (*Machine)(nil)
 	_ core.Scheduled       = (*Machine)(nil)
 )
 
@@ -74,6 +75,7 @@ const MalformedLinkDataMessage = "skipped malformed link data"
 
 // NewMachine returns the state machine of a site without data.
 func NewMachine(site string, storage store.Store, options twin.Options, logger *slog.Logger) *Machine {
+	options.RecordsWrites = true
 	m := &Machine{
 		Demux: receive.NewDemux(), Twin: twin.New(site, storage, options), logger: logger.With("site", site),
 	}
@@ -178,8 +180,18 @@ func (m *Machine) IsSnapshotWorthwhile() bool { return m.Twin.IsSnapshotWorthwhi
 
 // Snapshot implements cluster.StateMachine. The layout is a version byte, the length of the
 // demultiplexer's state as 32 little-endian bits, that state, and the twin's.
-func (m *Machine) Snapshot() (func(io.Writer) error, error) {
-	writeTwin, err := m.Twin.Snapshot()
+func (m *Machine) Snapshot() (func(io.Writer) error, error) { return m.captureWith(m.Twin.Snapshot) }
+
+// CaptureState implements core.FastForwarder.
+func (m *Machine) CaptureState() (func(io.Writer) error, error) {
+	return m.captureWith(m.Twin.CaptureState)
+}
+
+// TakeWrites implements core.FastForwarder.
+func (m *Machine) TakeWrites() (pairs []byte, isPortable bool) { return m.Twin.TakeWrites() }
+
+func (m *Machine) captureWith(captureTwin func() (func(io.Writer) error, error)) (func(io.Writer) error, error) {
+	writeTwin, err := captureTwin()
 	if err != nil {
 		return nil, err
 	}
@@ -194,7 +206,13 @@ func (m *Machine) Snapshot() (func(io.Writer) error, error) {
 }
 
 // Restore implements cluster.StateMachine.
-func (m *Machine) Restore(input io.Reader) error {
+func (m *Machine) Restore(input io.Reader) error { return m.restoreWith(input, m.Twin.Restore) }
+
+// AdoptState implements core.FastForwarder.
+func (m *Machine) AdoptState(input io.Reader) error { return m.restoreWith(input, m.Twin.AdoptState) }
+
+// restoreWith changes nothing if it fails.
+func (m *Machine) restoreWith(input io.Reader, restoreTwin func(io.Reader) error) error {
 	var header [5]byte
 	if _, err := io.ReadFull(input, header[:]); err != nil {
 		return fmt.Errorf("read site snapshot: %w", err)
@@ -208,7 +226,10 @@ func (m *Machine) Restore(input io.Reader) error {
 	if err != nil {
 		return fmt.Errorf("read site snapshot: %w", err)
 	}
-	if err := m.Twin.Restore(input); err != nil {
+	if err := receive.NewDemux().Restore(state); err != nil {
+		return err
+	}
+	if err := restoreTwin(input); err != nil {
 		return err
 	}
 	m.acknowledgements.discardAll()

@@ -7,6 +7,7 @@ const (
 	LastingGuardSets Set = 1 << 2
 	LoadLevels       Set = 1 << 3
 	FrameDigests     Set = 1 << 4
+	FastForward      Set = 1 << 8
 )
 
 // Supported holds those of this build. It is empty in 0.5.0, whose behaviour every later release starts from.
@@ -16,4 +17,5 @@ var Supported = Registry{
 	{Bit: LastingGuardSets, Name: "lasting-guard-sets"},
 	{Bit: LoadLevels, Name: "load-levels", ConcernsGateways: true},
 	{Bit: FrameDigests, Name: "frame-digests"},
+	{Bit: FastForward, Name: "fast-forward"},
 }

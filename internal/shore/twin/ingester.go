@@ -72,7 +72,7 @@ func newIngester(shared *sharedState, published *publisher, workerCount int) *in
 	i := &ingester{sharedState: shared, published: published, workerBytes: defaultWorkerBytes}
 	for range workerCount {
 		writer := shared.archive.NewWriter()
-		writer.ResolveModel = shared.resolveModel
+		writer.ResolveModel, writer.Recorder = shared.resolveModel, shared.recorder
 		i.workers = append(i.workers, &worker{ingester: i, writer: writer})
 	}
 	return i

@@ -88,6 +88,7 @@ func (d *deviceState) markUnnumberedRuns() {
 func (i *ingester) storeLegacyTimes(device *deviceState, isSameSpool bool) {
 	// This writer is outside of the digest, like the legacy state.
 	writer := i.archive.NewWriter()
+	i.recorder.MarkLocalChange()
 	defer func() { i.workers[0].err = errors.Join(i.workers[0].err, writer.Commit()) }()
 	var names []string
 	for _, channels := range device.schemas {

@@ -102,6 +102,7 @@ func (s *sharedState) loadExpiryLimits() error {
 
 func (s *sharedState) setRestoredRetention(restored history.RestoredRetention) {
 	s.policy.stored.Restored = restored
+	s.recorder.MarkLocalChange()
 	s.err = errors.Join(s.err, s.archive.WriteRestoredRetention(restored))
 }
 

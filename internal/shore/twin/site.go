@@ -53,6 +53,8 @@ type Options struct {
 	Scheduler *Scheduler
 	// Capabilities holds those of the build. It has all that an Input activates.
 	Capabilities capability.Registry
+	// RecordsWrites promises a call of TakeWrites after each Apply.
+	RecordsWrites bool
 }
 
 // Site is the state of one site. Apply, Snapshot and Restore must not overlap; every other
@@ -78,6 +80,9 @@ func New(name string, siteStore store.Store, options Options) *Site {
 	shared := &sharedState{
 		name: name, archive: history.NewArchive(siteStore, options.Limiter), state: newState(),
 		registry: options.Capabilities, hasSealedFiles: siteStore.Sealed != nil,
+	}
+	if options.RecordsWrites {
+		shared.recorder = new(history.WriteRecorder)
 	}
 	site := &Site{sharedState: shared, publisher: &publisher{}}
 	site.SetRetention(options.Retention, options.RollupRetention, options.AlarmRetention, options.RetentionSource)

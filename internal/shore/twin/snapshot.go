@@ -29,12 +29,17 @@ const (
 // with later Applies. Frames that are not in the Store yet are part of the snapshot, so the
 // Store's content does not depend on when snapshots are taken. Like Apply, it requires BeginTurn.
 func (s *Site) Snapshot() (func(io.Writer) error, error) {
+	s.replay.reset(&s.state)
+	return s.CaptureState()
+}
+
+// CaptureState is Snapshot for a state that this replica does not store, so IsSnapshotWorthwhile ignores it.
+func (s *Site) CaptureState() (func(io.Writer) error, error) {
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
 	if s.err != nil {
 		return nil, s.err
 	}
-	s.replay.reset(&s.state)
 	header := s.appendHeader(nil)
 	controls := slices.Insert(s.captureAlarms(), 0, s.appendControls(nil))
 	devices := make([]deviceCapture, len(s.devices))
@@ -70,6 +75,25 @@ func writeRecord(writer io.Writer, parts ...[]byte) error {
 // Restore replaces the state with a snapshot, and reads no further than its end. The Store must
 // hold what it held at the snapshot, or at a later entry. After an error the state is unchanged.
 func (s *Site) Restore(source io.Reader) error {
+	restored, err := s.readState(source)
+	if err != nil {
+		return err
+	}
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
+	s.replaceState(restored)
+	s.replay.reset(&s.state)
+	return nil
+}
+
+// replaceState requires stateMutex.
+func (s *Site) replaceState(restored state) {
+	s.state, s.storeGeneration, s.err = restored, s.archive.GetStoreGeneration(), nil
+	s.policy.stored = nil
+	s.resetView(&s.state)
+}
+
+func (s *Site) readState(source io.Reader) (state, error) {
 	var buffer bytes.Buffer
 	var decoders decoderBatch
 	readRecord := func(parse func(*wire.Reader)) error {
@@ -99,15 +123,9 @@ func (s *Site) Restore(source io.Reader) error {
 		err = readRecord(func(reader *wire.Reader) { restored.readControls(reader, version) })
 	}
 	if err != nil {
-		return fmt.Errorf("restore the snapshot of site %q: %w", s.name, err)
+		return state{}, fmt.Errorf("restore the snapshot of site %q: %w", s.name, err)
 	}
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
-	s.state, s.storeGeneration, s.err = restored, s.archive.GetStoreGeneration(), nil
-	s.policy.stored = nil
-	s.resetView(&s.state)
-	s.replay.reset(&s.state)
-	return nil
+	return restored, nil
 }
 
 func (s *state) appendHeader(dst []byte) []byte {

@@ -58,6 +58,8 @@ type sharedState struct {
 	name           string
 	archive        *history.Archive
 	hasSealedFiles bool
+	// recorder is nil without Options.RecordsWrites.
+	recorder *history.WriteRecorder
 	// registry is Options.Capabilities, and gatewayCapabilities the result of GetGatewayCapabilities.
 	registry            capability.Registry
 	gatewayCapabilities atomic.Uint64

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/shore/cluster/core"
 	"twinsync.example/twinsync/internal/shore/store"
@@ -36,6 +37,8 @@ type Machine struct {
 	store store.Store
 	mutex sync.Mutex
 	state State
+	// pairs holds the writes since the last TakeWrites.
+	pairs []byte
 	// releasedIndex is the last argument of ReleaseOutputs.
 	releasedIndex atomic.Uint64
 }
@@ -89,6 +92,8 @@ func (m *Machine) Apply(entry core.Entry) error {
 	var err error
 	for _, command := range entry.Commands {
 		err = errors.Join(err, m.store.DB.Set(m.getKey(state.CommandCount), command, pebble.NoSync))
+		key := m.getKey(state.CommandCount)[len(m.store.Prefix):]
+		m.pairs = wire.AppendBytes(wire.AppendBytes(m.pairs, key), command)
 		state.CommandCount++
 		state.Checksum = crc32.Update(state.Checksum, crc32.IEEETable, command) + m.CommandSalt
 	}
@@ -121,6 +126,18 @@ func (m *Machine) Restore(reader io.Reader) error {
 	m.setState(state)
 	return err
 }
+
+// TakeWrites implements core.FastForwarder.
+func (m *Machine) TakeWrites() (pairs []byte, isPortable bool) {
+	pairs, m.pairs = m.pairs, nil
+	return pairs, true
+}
+
+// CaptureState implements core.FastForwarder.
+func (m *Machine) CaptureState() (func(io.Writer) error, error) { return m.Snapshot() }
+
+// AdoptState implements core.FastForwarder.
+func (m *Machine) AdoptState(reader io.Reader) error { return m.Restore(reader) }
 
 // GetNodeName returns the name of the node at index in NewTopology's result.
 func GetNodeName(index int) string { return fmt.Sprintf("twin-%d", index+1) }

@@ -53,6 +53,8 @@ type entryBatch struct {
 type applyResult struct {
 	// digests holds those of the entries that ended in an agreed state.
 	digests digestWindow
+	// records holds one for each entry, if the state machine is a FastForwarder.
+	records []journalRecord
 	// leadsMs holds the clock leads that the entries of the last one's era report.
 	leadsMs []int64
 	// activatable is the result of applier.findActivatable.
@@ -138,6 +140,7 @@ func (a *applier) finishBatch(batch *entryBatch, result applyResult) {
 		a.era, a.isSuspended = last.Era, last.isSuspended
 		a.activation.activatable = result.activatable
 		r.node.clock.ObserveWitnesses(r.node.now, a.era, result.leadsMs)
+		r.journal.addRecords(result.records)
 		r.verifier.addOwnDigests(result.digests, last.isSoleVoter)
 	}
 	for _, respond := range batch.responders {
@@ -156,6 +159,9 @@ func (a *applier) appendEntry(entries []committedEntry, entry *raftpb.Entry) ([]
 	a.dispatched.TimeMs = max(a.dispatched.TimeMs, data.timeMs)
 	if len(data.commands) > 0 {
 		a.lastCommandIndex, a.lastCommandTimeMs = entry.GetIndex(), a.dispatched.TimeMs
+	}
+	if entry.GetIndex() <= a.replica.fastForward.skippedIndex {
+		return entries, nil
 	}
 	return append(entries, committedEntry{
 		Entry: Entry{
@@ -179,8 +185,15 @@ func (a *applier) applyEntries(log *storage.Log, entries []committedEntry) (resu
 		if err := a.applyEntry(entry); err != nil {
 			return result, fmt.Errorf("entry %d: %w", entry.Index, err)
 		}
-		if agreement := a.jobAgreement; a.isDecided(agreement) && agreement.Own == agreement.Agreed {
+		agreement := a.jobAgreement
+		isAgreed := a.isDecided(agreement) && agreement.Own == agreement.Agreed
+		if isAgreed {
 			result.digests = append(result.digests, stateDigest{entry.Index, agreement.Digest, entry.TimeMs})
+		}
+		if machine, hasWrites := a.machine.(FastForwarder); hasWrites {
+			pairs, isPortable := machine.TakeWrites()
+			result.records = append(result.records,
+				journalRecord{storage.NewEntryWrites(entry.Index, pairs), agreement.Digest, isPortable && isAgreed})
 		}
 		result.activatable = a.findActivatable(&entry)
 		witness, isWitness := a.machine.(ClockWitness)
@@ -251,7 +264,7 @@ func (a *applier) restoreState(snapshot storage.Snapshot, prepare func() error, 
 		return err
 	}, func() {
 		a.era, a.activation.activatable = 0, 0
-		a.replica.verifier.resetState()
+		a.replica.verifier.resetState(snapshot.Index)
 		complete()
 	})
 }

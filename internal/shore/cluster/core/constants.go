@@ -89,10 +89,11 @@ const (
 
 // Snapshots and membership.
 const (
-	defaultSnapshotInterval   = 25 * time.Second
-	defaultRetainedEntryCount = 120_000
-	chunkRetryInterval        = 500 * time.Millisecond
-	transferTimeout           = 30 * time.Second
+	defaultSnapshotInterval    = 25 * time.Second
+	defaultRetainedEntryCount  = 120_000
+	defaultMinFastForwardBytes = 64 << 10
+	chunkRetryInterval         = 500 * time.Millisecond
+	transferTimeout            = 30 * time.Second
 	// verifyTimeout is how long a snapshot waits for a peer to verify its last entry.
 	verifyTimeout = time.Second
 	// installDelay is how long a leader waits for the install before it probes the receiver again.

@@ -31,6 +31,10 @@ const (
 	itemDigests
 	itemChunk
 	itemChunkAck
+	// These require capability.FastForward.
+	itemStateRequest
+	itemStatePart
+	itemStateRefusal
 )
 
 // header starts every envelope. Items follow until its end.
@@ -96,7 +100,7 @@ func parseEnvelope(data []byte) (header, []item, error) {
 	var items []item
 	for reader.Len() > 0 {
 		i := item{kind: itemKind(reader.ReadUint8())}
-		if i.kind < itemTopology || i.kind > itemChunkAck {
+		if i.kind < itemTopology || i.kind > itemStateRefusal {
 			reader.Fail(fmt.Errorf("item kind %d is unknown", i.kind))
 		} else if i.kind >= itemRaft {
 			i.site, i.lineage = reader.ReadString(), storage.ReadLineage(reader)

@@ -143,7 +143,8 @@ func (e *exclusion) isExcluded(p *peer) bool {
 // admitsItem reports whether the replica may handle an item of kind from p. admitsMessage decides on those of Raft.
 func (e *exclusion) admitsItem(p *peer, kind itemKind) bool {
 	isLearnerOnPeer := func(learner uint64) bool { return getMemberNodeKey(learner) == p.key }
-	return !e.isExcluded(p) || kind != itemChunk && e.replica.raft.isLeader() &&
+	// A verified state is no part of any decision.
+	return !e.isExcluded(p) || kind >= itemStateRequest || kind != itemChunk && e.replica.raft.isLeader() &&
 		slices.ContainsFunc(e.replica.getMembership().Learners, isLearnerOnPeer)
 }
 

@@ -122,7 +122,8 @@ func (l lineageTracker) reset(lineage storage.Lineage, snapshot storage.Snapshot
 	r.applier.index, r.applier.timeMs = snapshot.Index, snapshot.TimeMs
 	r.applier.agreement = storage.Agreement{ApplyVersion: r.applier.version}
 	r.applier.jobAgreement = r.applier.agreement
-	r.verifier.resetState()
+	r.fastForward = fastForward{replica: r}
+	r.verifier.resetState(snapshot.Index)
 	clear(r.verifier.peers)
 }
 

@@ -66,6 +66,7 @@ func (a *logAppender) becomeInstalling(m *raftpb.Message) {
 	r := a.replica
 	a.state, a.deferred = installingSnapshot, []*raftpb.Message{m}
 	staged, startedAt := r.receiver.takeImport(), r.node.now
+	r.fastForward.cancel()
 	r.applier.setDispatched(staged.Snapshot)
 	r.applier.restoreState(staged.Snapshot, func() error { return r.log.InstallStore(staged) }, func() {
 		duration := (r.node.now - startedAt).Round(time.Millisecond)

@@ -142,6 +142,7 @@ func (n *Node) deleteReplica(r *replica) {
 	n.placementVersion++
 	n.publisher.deletionVersion = n.publisher.version + 1
 	r.cancelRequests(r.newUnavailableError())
+	r.journal.reset(0)
 	r.appender.resetLog(storage.Snapshot{})
 	n.disk.DeleteLog(r.log)
 }

@@ -43,6 +43,10 @@ type Node struct {
 	sealed     []Message
 	stopping   bool
 	err        error
+	// journalBytes is the size of all replicas' writeJournals.
+	journalBytes int
+	fetchQueue   fetchQueue
+	stateSender  stateSender
 	// gateways is the last argument of SetGateways.
 	gateways map[string][]Gateway
 
@@ -64,6 +68,7 @@ type Node struct {
 func New(options Options, disk *storage.Disk, now time.Duration, wallMs int64) (*Node, error) {
 	options.SnapshotInterval = cmp.Or(options.SnapshotInterval, defaultSnapshotInterval)
 	options.RetainedEntryCount = cmp.Or(options.RetainedEntryCount, defaultRetainedEntryCount)
+	options.MinFastForwardBytes = cmp.Or(options.MinFastForwardBytes, defaultMinFastForwardBytes)
 	options.ApplyVersion = cmp.Or(options.ApplyVersion, envelopeVersion)
 	n := &Node{
 		options:  options,
@@ -75,6 +80,7 @@ func New(options Options, disk *storage.Disk, now time.Duration, wallMs int64) (
 
 		replicasBySite: map[string]*replica{},
 	}
+	n.fetchQueue.node, n.stateSender.node = n, n
 	n.bootID = n.random.Uint64()
 	// Without data, the node holds nothing that was served, and no origin shows which deployment its time is from.
 	var stored clustertime.State
@@ -141,6 +147,8 @@ func (n *Node) Tick(now time.Duration, wallMs int64) {
 		n.maintainReplicas()
 	}
 	n.startQueuedSnapshots()
+	n.fetchQueue.tick()
+	n.stateSender.advanceTransfers()
 	n.load.update(n, tickDelay)
 	if n.getWriteDuration() > maxWriteDuration {
 		n.Fail(fmt.Errorf("a write to the disk has not finished in %v; repair the disk and restart the node",

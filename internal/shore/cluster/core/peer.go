@@ -43,6 +43,8 @@ type peer struct {
 	outbox        []byte
 	// hasClosedConnection means that the connection ended while the peer was heard, as when its process ends.
 	hasClosedConnection bool
+	// statePartAt is the uptime of the last itemStatePart.
+	statePartAt time.Duration
 }
 
 func (n *Node) findPeer(name string) *peer {
@@ -77,7 +79,7 @@ func (n *Node) send(p *peer, i item) {
 	switch {
 	case p == nil:
 		return
-	case i.kind == itemChunk:
+	case i.kind == itemChunk || i.kind == itemStatePart:
 		n.sealed = append(n.sealed, Message{To: p.name, Data: i.appendTo(n.newEnvelope(p)), Bulk: true})
 		return
 	}
@@ -210,6 +212,10 @@ func (n *Node) receiveItem(p *peer, i item) error {
 		return r.verifier.receiveDigests(p, i.payload)
 	case itemChunk:
 		return r.receiver.receiveChunk(p, i.payload)
+	case itemStateRequest:
+		return n.stateSender.receiveRequest(r, p, i.payload)
+	case itemStatePart, itemStateRefusal:
+		return r.fastForward.receivePart(p, i.kind, i.payload)
 	default:
 		return r.sender.receiveAck(i.payload)
 	}

@@ -48,7 +48,8 @@ func (i *raftInstance) start() {
 	if err != nil {
 		r.node.Fail(err)
 	}
-	i.rawNode, i.mayHaveOutput = rawNode, true
+	// The new rawNode repeats the entries that were not dispatched.
+	i.rawNode, i.mayHaveOutput, r.fastForward.deferred = rawNode, true, nil
 	r.markDirty()
 	i.term = r.log.CurrentTerm
 	i.changeRole(raft.StateFollower, raft.None)
@@ -138,6 +139,8 @@ func (i *raftInstance) routeMessage(m *raftpb.Message) {
 	switch {
 	case m.GetTo() == raft.LocalAppendThread:
 		r.appender.append(m)
+	case m.GetTo() == raft.LocalApplyThread && r.fastForward.phase != fastForwardOff:
+		r.fastForward.deferred = append(r.fastForward.deferred, m)
 	case m.GetTo() == raft.LocalApplyThread:
 		r.applier.dispatchEntries(m)
 	case m.GetTo() == r.log.MemberID:

@@ -48,6 +48,9 @@ type replica struct {
 	snapshots  snapshotter
 	sender     snapshotSender
 	receiver   snapshotReceiver
+
+	journal     writeJournal
+	fastForward fastForward
 }
 
 func newReplica(n *Node, log *storage.Log) *replica {
@@ -79,6 +82,8 @@ func newReplica(n *Node, log *storage.Log) *replica {
 	}
 	r.sender = snapshotSender{replica: r}
 	r.receiver = snapshotReceiver{replica: r}
+	r.journal = writeJournal{replica: r, peers: map[string]journalPeer{}}
+	r.fastForward = fastForward{replica: r}
 	return r
 }
 
@@ -98,6 +103,7 @@ func (n *Node) addReplica(log *storage.Log) {
 	r.recovery.isMemberIDDurable = true
 	r.recovery.becomeAwaitingAnswers()
 	r.raft.start()
+	r.fastForward.beginIfWorthwhile()
 	r.applier.restoreState(log.Snapshot, func() error { return nil }, func() {})
 }
 
@@ -162,7 +168,11 @@ func (r *replica) flush() {
 }
 
 func (r *replica) send(member uint64, kind itemKind, payload []byte) {
-	r.node.send(r.node.findMemberPeer(member), item{kind: kind, site: r.site, lineage: r.log.Lineage, payload: payload})
+	r.sendToPeer(r.node.findMemberPeer(member), kind, payload)
+}
+
+func (r *replica) sendToPeer(p *peer, kind itemKind, payload []byte) {
+	r.node.send(p, item{kind: kind, site: r.site, lineage: r.log.Lineage, payload: payload})
 }
 
 // cancelRequests fails the barriers and exports that are waiting.

@@ -78,7 +78,8 @@ func (s *snapshotter) getPeriod() int64 {
 
 func (s *snapshotter) mayStart() bool {
 	r := s.replica
-	return !s.isRunning && r.appender.state != installingSnapshot && r.hasData() && r.node.clock.IsSynchronized()
+	return !s.isRunning && r.appender.state != installingSnapshot && r.hasData() &&
+		!r.fastForward.isActive() && r.node.clock.IsSynchronized()
 }
 
 func (s *snapshotter) startIfDue() {

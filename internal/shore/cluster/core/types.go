@@ -107,6 +107,9 @@ type Options struct {
 	// RetainedEntryCount is the number of entries kept before the snapshot. A replica that lags
 	// further needs the site's whole history. The default is 20 minutes of a busy site.
 	RetainedEntryCount uint64
+	// MinFastForwardBytes is the size of its snapshot and later entries from which a restarted replica asks a peer for
+	// its state. The default is 64 KiB.
+	MinFastForwardBytes int64
 	// ApplyVersion identifies the logic of StateMachine.Apply. All running nodes must have the same, which the
 	// default, the peer protocol's version, ensures.
 	ApplyVersion uint64
@@ -198,6 +201,8 @@ type Status struct {
 // Counters count a replica's events since the process started.
 type Counters struct {
 	LeaderChangeCount, SnapshotCount, InstalledSnapshotCount, RejoinCount uint64
+	// FastForwardCount is 1 if a peer's state has replaced the replay after the start.
+	FastForwardCount uint64
 	// OutvotedCount counts the states that two peers have contradicted.
 	OutvotedCount uint64
 	// DroppedCommandCount counts proposals that were too large, too many or not committed in time.

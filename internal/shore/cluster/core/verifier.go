@@ -24,8 +24,9 @@ type verifier struct {
 	hasCaughtUp bool
 }
 
-// resetState follows each replacement of the replica's state.
-func (v *verifier) resetState() {
+// resetState follows each replacement of the replica's state by one at index.
+func (v *verifier) resetState(index uint64) {
+	v.replica.journal.reset(index)
 	v.own, v.unsentCount, v.verified, v.isOutvoted = nil, 0, stateDigest{}, false
 	v.hasCaughtUp, v.replica.currentTimeMs = false, 0
 	v.gate.invalidate()
@@ -96,6 +97,9 @@ func (v *verifier) addPeerDigests(p *peer, digests ...stateDigest) {
 		v.peers[p.name] = new(digestWindow)
 	}
 	v.peers[p.name].addDigests(digests...)
+	if len(digests) > 0 {
+		v.replica.journal.observeDigest(p, digests[len(digests)-1])
+	}
 	v.compareDigests()
 }
 

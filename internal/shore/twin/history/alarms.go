@@ -47,6 +47,7 @@ func (w *Writer) DiscardAlarmEvents(sequence uint64) {
 }
 
 func (w *Writer) deleteRange(lower, upper []byte) {
+	w.Recorder.MarkLocalChange()
 	w.err = errors.Join(w.err, w.getBatch().DeleteRange(lower, upper, nil))
 }
 

@@ -158,6 +158,8 @@ func hasKey(source iteratorSource, prefix []byte) (found bool, err error) {
 type Writer struct {
 	// ResolveModel gives Rebuild the models of the frame that is not stored yet.
 	ResolveModel codec.ModelResolver
+	// Recorder may be nil.
+	Recorder *WriteRecorder
 
 	archive *Archive
 	batch   *pebble.Batch
@@ -194,10 +196,14 @@ func (w *Writer) TakeDigest() (digest uint64) {
 
 // setLocalValue sets a value in which replicas may differ.
 func (w *Writer) setLocalValue(key, value []byte) {
+	w.Recorder.addPair(key[len(w.archive.store.Prefix):], value)
 	w.err = errors.Join(w.err, w.getBatch().Set(key, append([]byte{formatVersion}, value...), nil))
 }
 
-func (w *Writer) deleteKey(key []byte) { w.err = errors.Join(w.err, w.getBatch().Delete(key, nil)) }
+func (w *Writer) deleteKey(key []byte) {
+	w.Recorder.MarkLocalChange()
+	w.err = errors.Join(w.err, w.getBatch().Delete(key, nil))
+}
 
 // Commit writes what was added since the last Commit.
 func (w *Writer) Commit() error {
