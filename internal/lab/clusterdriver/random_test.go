@@ -11,6 +11,7 @@ import (
 
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/shore/cluster/clustertest"
+	"twinsync.example/twinsync/internal/shore/cluster/core"
 )
 
 var (
@@ -118,12 +119,16 @@ func (f *faultInjector) heal() {
 }
 
 // runRandomFaults returns a summary that depends on the whole run.
-func runRandomFaults(test *testing.T, seed uint64) string {
+func runRandomFaults(test *testing.T, seed uint64) string { return runRandomFaultsWith(test, seed, nil) }
+
+// runRandomFaultsWith takes a simulation.editOptions.
+func runRandomFaultsWith(test *testing.T, seed uint64, editOptions func(*core.Options)) string {
 	nodeCount, sites := 3, []config.Site{clustertest.NewSite("north", 0, 1, 2)}
 	if seed%3 == 0 {
 		nodeCount, sites = 5, append(sites, clustertest.NewSite("south", 3, 2, 1))
 	}
 	f := &faultInjector{simulation: newSimulation(test, seed, nodeCount, sites...), oldDisks: map[*host][]*vfs.MemFS{}}
+	f.editOptions = editOptions
 	f.start(f.hosts...)
 	for range 50 {
 		f.run(time.Duration(f.random.ExpFloat64()*300) * time.Millisecond)

@@ -1,0 +1,170 @@
+package clusterdriver
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/shore/cluster/clustertest"
+	"twinsync.example/twinsync/internal/shore/cluster/core"
+	"twinsync.example/twinsync/internal/shore/store"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// enableFastForward lets the smallest state qualify, and the log outlast an absence of minutes.
+func enableFastForward(options *core.Options) {
+	options.MinFastForwardBytes, options.RetainedEntryCount = 1, 100_000
+}
+
+// startWithAbsentTwin returns a simulation of siteCount sites, whose host absent has been down for 10 s.
+func startWithAbsentTwin(t *testing.T, seed uint64, siteCount int) (s *simulation, absent *host) {
+	sites := []config.Site{clustertest.NewSite(site, 0, 1, 2)}
+	for len(sites) < siteCount {
+		sites = append(sites, clustertest.NewSite(fmt.Sprint("site-", len(sites)), 1, 2, 0))
+	}
+	s = newSimulation(t, seed, 3, sites...)
+	s.editOptions = enableFastForward
+	s.start(s.hosts...)
+	s.waitForConvergence()
+	s.run(3 * time.Second)
+	absent = s.hosts[seed%3]
+	s.kill(absent)
+	s.run(10 * time.Second)
+	return s, absent
+}
+
+// countAppliedEntries returns the number of entries that h's state machine gets from now on.
+func countAppliedEntries(h *host) *int {
+	machine, count := getMachine(h, site), new(int)
+	check := machine.OnApply
+	machine.OnApply = func(entry core.Entry, state clustertest.State) {
+		*count++
+		check(entry, state)
+	}
+	return count
+}
+
+func TestReturningReplicaSkipsTheEntriesThatItHasMissed(t *testing.T) {
+	for seed := range uint64(6) {
+		s, absent := startWithAbsentTwin(t, seed, 1)
+		s.start(absent)
+		appliedCount := countAppliedEntries(absent)
+		s.runUntil("the replica was ready", 5*time.Second, func() bool { return s.getStatus(absent, site).Ready })
+		if *appliedCount > 50 {
+			t.Errorf("seed %d: the replica has applied %d entries, expected at most 50", seed, *appliedCount)
+		}
+		s.checker.checkConvergence()
+		counters := s.getStatus(absent, site).Counters
+		expect.Equal(t, "fast-forwards", counters.FastForwardCount, 1)
+		expect.Equal(t, "copies of the whole site", counters.InstalledSnapshotCount+counters.RejoinCount, 0)
+	}
+}
+
+func TestEachTwinInTurnFastForwardsAllOfItsSites(t *testing.T) {
+	s, absent := startWithAbsentTwin(t, 0, 6)
+	s.start(absent)
+	for _, h := range s.hosts {
+		s.checker.checkConvergence()
+		s.run(time.Second)
+		s.kill(h)
+		s.run(2 * time.Second)
+		s.start(h)
+		s.checker.checkConvergence()
+		for _, planned := range s.topology.Sites {
+			expect.Equal(t, planned.Name+" on "+h.name, s.getStatus(h, planned.Name).FastForwardCount, 1)
+		}
+	}
+}
+
+func TestIdleProcessorsReplayWhileTheNetworkIsSlow(t *testing.T) {
+	s, absent := startWithAbsentTwin(t, 0, 24)
+	s.bulkBytesPerSecond = 2000
+	s.start(absent)
+	s.checker.checkConvergence()
+	replayCount := 0
+	for _, planned := range s.topology.Sites {
+		replayCount += 1 - int(s.getStatus(absent, planned.Name).FastForwardCount)
+	}
+	if replayCount < 8 || replayCount == len(s.topology.Sites) {
+		t.Errorf("%d of %d sites were replayed, expected some of each kind", replayCount, len(s.topology.Sites))
+	}
+}
+
+func TestCrashAtAnyMomentOfAFastForwardLeavesHistoryWhole(t *testing.T) {
+	for step := range uint64(36) {
+		t.Run(fmt.Sprint(step), func(t *testing.T) {
+			t.Parallel()
+			s, absent := startWithAbsentTwin(t, step, 1)
+			s.start(absent)
+			s.run(time.Duration(step) * 15 * time.Millisecond)
+			victims := [][]*host{{absent}, {s.hosts[(step+1)%3]}, {s.hosts[(step+2)%3]}, s.hosts}[step%4]
+			s.crash(victims...)
+			s.run(time.Duration(step%5) * time.Second)
+			s.start(victims...)
+			s.checker.checkConvergence()
+		})
+	}
+}
+
+func TestFastForwardOverwritesWhatNoPeerHasVerified(t *testing.T) {
+	s, absent := startWithAbsentTwin(t, 0, 1)
+	var siteStore store.Store
+	s.editOptions = func(options *core.Options) {
+		enableFastForward(options)
+		options.SnapshotInterval = time.Hour
+		options.NewStateMachine = func(site string, opened store.Store) core.StateMachine {
+			siteStore = opened
+			return s.checker.newMachine(absent, site, opened)
+		}
+	}
+	s.start(absent)
+	s.checker.checkConvergence()
+	// Without the third twin, nobody outvotes the replica, and it stores further entries.
+	s.hosts[2].paused = true
+	s.run(time.Second)
+	s.corruptState(absent)
+	iterator, err := siteStore.DB.NewIter(
+		&pebble.IterOptions{LowerBound: siteStore.Prefix, UpperBound: store.GetPrefixEnd(siteStore.Prefix)})
+	expect.NoError(t, err)
+	iterator.Last()
+	expect.NoError(t, siteStore.DB.Set(iterator.Key(), []byte("corrupt"), pebble.Sync))
+	expect.NoError(t, iterator.Close())
+	s.run(500 * time.Millisecond)
+	s.kill(absent)
+	s.hosts[2].paused = false
+	s.run(3 * time.Second)
+	s.start(absent)
+	s.checker.checkConvergence()
+	expect.Equal(t, "fast-forwards", s.getStatus(absent, site).FastForwardCount, 1)
+}
+
+func TestReturningReplicaReplaysBesidePeersOfAnOlderRelease(t *testing.T) {
+	s := newSimulation(t, 1, 3, clustertest.NewSite(site, 0, 1, 2))
+	upgraded := s.hosts[0]
+	s.editOptions = func(options *core.Options) { options.Capabilities, options.RetainedEntryCount = olderRelease, 10_000 }
+	s.start(s.hosts...)
+	s.waitForConvergence()
+	s.run(3 * time.Second)
+	s.kill(upgraded)
+	s.run(3 * time.Second)
+	s.editOptions = enableFastForward
+	s.start(upgraded)
+	s.checker.checkConvergence()
+	expect.Equal(t, "fast-forwards", s.getStatus(upgraded, site).FastForwardCount, 0)
+}
+
+func TestRandomFaultsWithFastForward(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runRandomFaultsWith(t, seed, func(options *core.Options) {
+				if options.MinFastForwardBytes = 1; seed%2 == 0 {
+					enableFastForward(options)
+				}
+			})
+		})
+	}
+}
