@@ -100,7 +100,7 @@ copy it. The other sites are unchanged.`,
 				return err
 			}
 			command.Printf("restored site %s; start the node\n", *replacedSite)
-			return nil
+			return cluster.ChooseSecondVoters(settings.DataDirectory, credential.Node, settings.Topology)
 		}
 		if notBefore.IsZero() {
 			if err := confirmClock(command); err != nil {
@@ -110,6 +110,9 @@ copy it. The other sites are unchanged.`,
 		restored, skipped, err := cluster.RestoreBackup(settings.DataDirectory, credential.Node, settings.Topology,
 			backup)
 		if err != nil {
+			return err
+		}
+		if err := cluster.ChooseSecondVoters(settings.DataDirectory, credential.Node, settings.Topology); err != nil {
 			return err
 		}
 		if !notBefore.IsZero() {
@@ -179,6 +182,6 @@ replace its machine in the topology.`,
 			}
 		}
 		command.Printf("site %s now continues from %s; start the node\n", arguments[0], credential.Node)
-		return nil
+		return cluster.ChooseSecondVoters(settings.DataDirectory, credential.Node, settings.Topology)
 	})
 }

@@ -4,10 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinsync.example/twinsync/internal/shore/cluster/clustertest"
-	"twinsync.example/twinsync/internal/shore/cluster/core"
 	"twinsync.example/twinsync/internal/shore/cluster/storage"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
@@ -41,25 +39,4 @@ func TestFirstSiteStartsAlthoughOneNodeHasSetItsDatabaseAside(t *testing.T) {
 	if !s.isSettled() {
 		t.Errorf("the site has not started: %s", s.getStatus(s.hosts[0], site).Reason)
 	}
-}
-
-// The two disks that start are those of a first start after the recovery; see journal/decisions/restart-witnesses.md.
-func TestOnlyVoterOfAnOldDiskWaitsForTheTwinThatHasJoinedIt(t *testing.T) {
-	s, survivor, second, third := startSite(t, 1)
-	s.hasWorkload = false
-	s.crash(second, third)
-	s.crash(survivor)
-	expect.NoError(t, ChangeDisk(survivor.fs, func(disk *storage.Disk) error {
-		return core.ForceRecovery(disk.FindLog(site), s.getWallMs(survivor), 1)
-	}))
-	oldDisk := survivor.fs.CrashClone(vfs.CrashCloneCfg{})
-	second.fs, third.fs, s.checker = vfs.NewCrashableMem(), vfs.NewCrashableMem(), newChecker(s)
-	s.start(survivor, second)
-	s.runUntil("two twins served", time.Minute, func() bool { return s.getStatus(second, site).Ready })
-	s.commit(survivor)
-	s.crash(survivor, second)
-	survivor.fs, s.checker = oldDisk, newChecker(s)
-	s.start(survivor, third)
-	s.run(time.Minute)
-	expect.Failure(t, s.getStatus(survivor, site).Ready, "the site serves without what %s has saved", second.name)
 }

@@ -53,6 +53,12 @@ func ForceRecovery(directory, site string) error {
 	})
 }
 
+// ChooseSecondVoters follows ForceRecovery, RestoreBackup and ReplaceSite. The node's start would do the same, but a
+// copy of the directory from before it could then choose differently, under a later topology.
+func ChooseSecondVoters(directory, name string, topology config.Topology) error {
+	return changeDisk(directory, func(disk *storage.Disk) error { return core.ChooseSecondVoters(disk, name, topology) })
+}
+
 // RestoreBackup loads a backup into the data directory of the stopped node called name, and
 // returns the sites that it restored and skipped. It restores a site only on its first replica in
 // topology, so that no site gets two sources, and never over existing data. A site that topology does not list

@@ -79,7 +79,8 @@ func (m *membershipReconciler) proposeNextChange() {
 		}
 	}
 	for _, learner := range membership.Learners {
-		if r.hasMemberFlag(learner, flagReady) && r.raft.getProgress(learner).State == tracker.StateReplicate {
+		mayJoin := r.hasRedundancy() || r.mayBeSecondVoter(r.node.getNodeName(learner))
+		if mayJoin && r.hasMemberFlag(learner, flagReady) && r.raft.getProgress(learner).State == tracker.StateReplicate {
 			m.proposePromotion(learner)
 			return
 		}

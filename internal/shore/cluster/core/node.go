@@ -92,6 +92,9 @@ func New(options Options, disk *storage.Disk, now time.Duration, wallMs int64) (
 	if err != nil {
 		return nil, err
 	}
+	if err := ChooseSecondVoters(disk, options.Name, options.Topology); err != nil {
+		return nil, err
+	}
 	for _, log := range disk.GetLogs() {
 		if !isMemberOn(log.MemberID, options.Name) {
 			return nil, fmt.Errorf("the data directory belongs to another node, not to %s", options.Name)

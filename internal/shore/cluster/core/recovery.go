@@ -112,11 +112,10 @@ func (c *recovery) getNewestMembership() storage.Membership {
 func (c *recovery) listMissingAnswers() (missing []string) {
 	r, n, voters := c.replica, c.replica.node, c.getNewestMembership().GetAllVoters()
 	needsAll := len(voters) == 0 || slices.ContainsFunc(voters, c.isFormerVoter)
-	// The only voter after a restore cannot tell whether the site's other nodes have joined it since.
-	needsPeer := len(voters) == 1 && !slices.ContainsFunc(r.getReplicaNames(), c.hasAnswered)
+	isOnlyVoter := slices.Equal(voters, []uint64{r.log.MemberID})
 	for _, node := range n.topology.Nodes {
 		hasVoter := slices.ContainsFunc(voters, func(voter uint64) bool { return isMemberOn(voter, node.Name) })
-		isNeeded := needsAll || hasVoter || needsPeer && slices.Contains(r.getReplicaNames(), node.Name)
+		isNeeded := needsAll || hasVoter || isOnlyVoter && r.mayBeSecondVoter(node.Name)
 		if isNeeded && !c.hasAnswered(node.Name) && node.Name != n.options.Name {
 			missing = append(missing, node.Name)
 		}

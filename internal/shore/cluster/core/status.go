@@ -141,7 +141,8 @@ func (e statusExplainer) explainUnready() string {
 			"empty the data directory that is wrong", foreign)
 	case r.recovery.state == awaitingAnswers &&
 		(len(r.recovery.listMissingAnswers()) == 0 || len(r.recovery.getNewestMembership().GetAllVoters()) == 1):
-		return "the site has no other voter, and accepts data once a second twin has started and copied it"
+		return "the site has no other voter, and accepts data once a second twin has started and copied it" +
+			e.nameSecondVoter()
 	case r.recovery.state == awaitingAnswers:
 		return fmt.Sprintf("restarted, and cannot verify its disk until %s answers; "+
 			"if that machine is lost, replace it in the topology, and start the replacement",
@@ -173,7 +174,7 @@ func (e statusExplainer) explainUnready() string {
 		return fmt.Sprintf("its peers take over %v to answer it, and at most half as long to answer each other; "+
 			"check its network", slowDelay)
 	case !r.hasRedundancy():
-		return "the site has one voter, and accepts data once a second replica has copied it"
+		return "the site has one voter, and accepts data once a second replica has copied it" + e.nameSecondVoter()
 	case r.isReady() && r.exclusion.isExcludedByPeer():
 		return "up to date, and waiting to be readmitted by both other twins"
 	case r.isReady():
@@ -183,6 +184,18 @@ func (e statusExplainer) explainUnready() string {
 	default:
 		return fmt.Sprintf("catching up: has applied entry %d of at least %d", r.applier.index, r.log.Commit)
 	}
+}
+
+// nameSecondVoter returns a clause on the twins that the only voter waits for, or "" on another replica.
+func (e statusExplainer) nameSecondVoter() string {
+	r := e.replica
+	names := slices.DeleteFunc(slices.Clone(r.getReplicaNames()), func(name string) bool {
+		return !r.mayBeSecondVoter(name)
+	})
+	if len(names) == 0 || !r.getMembership().IsVoter(r.log.MemberID) {
+		return ""
+	}
+	return fmt.Sprintf("; start %s, empty if need be", joinNames(names))
 }
 
 func (e statusExplainer) findForeignPeer() string {

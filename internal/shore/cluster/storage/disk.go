@@ -30,14 +30,15 @@ const maxOpenFiles = 74
 
 // The first byte of each key.
 const (
-	keyApplied   = 'a'
-	keyClock     = 'c'
-	keyInstall   = 'i'
-	keyLog       = 'l'
-	keyMetadata  = 'm'
-	keyStore     = 's'
-	keyTopology  = 't'
-	keyCleanStop = 'w'
+	keyApplied     = 'a'
+	keyClock       = 'c'
+	keyInstall     = 'i'
+	keyLog         = 'l'
+	keyMetadata    = 'm'
+	keyStore       = 's'
+	keyTopology    = 't'
+	keySecondVoter = 'v'
+	keyCleanStop   = 'w'
 )
 
 // Options configure Open.
@@ -211,7 +212,7 @@ func (d *Disk) load() error {
 		metadata, err := parseMetadata(value)
 		log := &Log{Metadata: metadata, Site: string(site), disk: d, durableIndex: metadata.Last.Index}
 		d.logs = append(d.logs, log)
-		return true, errors.Join(err, log.loadMarkedIndex(), log.loadCleanStop())
+		return true, errors.Join(err, log.loadMarkedIndex(), log.loadCleanStop(), log.loadSecondVoter())
 	})
 	if err != nil {
 		return err
@@ -274,6 +275,7 @@ func (d *Disk) DeleteLog(log *Log) {
 	d.deletePrefix(getSitePrefix(keyStore, log.Site))
 	d.deletePrefix(getSitePrefix(keyApplied, log.Site))
 	d.deletePrefix(getSitePrefix(keyCleanStop, log.Site))
+	d.deletePrefix(getSitePrefix(keySecondVoter, log.Site))
 	_ = d.batch.Delete(getMetadataKey(log.Site), nil) // a batch without an index cannot fail
 }
 

@@ -29,7 +29,8 @@ type Log struct {
 	CleanStop CleanStop
 	Site      string
 
-	disk *Disk
+	disk        *Disk
+	secondVoter secondVoter
 	// cache holds a suffix of the log that includes every entry after durableIndex.
 	cache       []*raftpb.Entry
 	cachedBytes int
