@@ -33,12 +33,15 @@ is no lost disk.
 
 After a restore, twins 1 and 2 can save rows before twin-3 has ever run. If twin-1 then returns on its image from before that, while twin-2 is
 down, twins 1 and 3 serve without those rows. Both disks are then exactly those of a first start with twins 1 and 3, so no rule can wait in one
-case and serve in the other. It stays, as `TestOnlyVoterOfAnOldDiskWaitsForTheTwinThatHasJoinedIt`.
+case and serve in the other. That loss stayed open for a while. Now the site waits in both cases.
 
 | Option | Why not |
 | --- | --- |
-| The only voter waits for both other twins, or for a fixed one | A recovery with two machines would fail, always or half of the time. |
+| The only voter waits for both other twins | No recovery with two machines. |
+| The command probes which twin runs | The documented steps start the other twins after it. |
 | Each start of an only voter begins an epoch, so that devices send the rows again | Two starts of one image are ordered only by wall clocks. If the earlier one wins, it has no quorum and discards the later one's data. |
+| A fixed twin, computed from the topology at each start | An old disk asks another twin once the replicas have changed. |
+| **A fixed twin, which the command stores, and which must also join first** | Chosen, because a loss is worse than a wait. See [the bug](../bugs/cluster/replica-old-only-voter-serves-with-third-twin.md) for the cost. |
 
 ## Promises
 

@@ -33,6 +33,7 @@
 //     the receiver steps a MsgSnap of its own (snapshotReceiver.finishChunk).
 //   - Membership changes take effect when they are dispatched, before the state machine has applied
 //     the entries that precede them (applier.dispatchEntries).
+//   - A restarted replica defers committed entries, and skips those that a peer's state covers (fastForward).
 //   - A leadership transfer is aborted after leaderTimeout, not after an election timeout (handover).
 //   - Logs belong to a lineage, and messages of another lineage are dropped (lineageTracker). A restore
 //     or a forced recovery rewrites the membership outside the log (AdoptBackup, ForceRecovery).
