@@ -144,7 +144,9 @@ func TestFastForwardOverwritesWhatNoPeerHasVerified(t *testing.T) {
 func TestReturningReplicaReplaysBesidePeersOfAnOlderRelease(t *testing.T) {
 	s := newSimulation(t, 1, 3, clustertest.NewSite(site, 0, 1, 2))
 	upgraded := s.hosts[0]
-	s.editOptions = func(options *core.Options) { options.Capabilities, options.RetainedEntryCount = olderRelease, 10_000 }
+	s.editOptions = func(options *core.Options) {
+		options.Capabilities, options.RetainedEntryCount = olderRelease, 10_000
+	}
 	s.start(s.hosts...)
 	s.waitForConvergence()
 	s.run(3 * time.Second)

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-
 	"twinsync.example/twinsync/internal/shore/cluster/clustertest"
 	"twinsync.example/twinsync/internal/shore/cluster/storage"
 	"twinsync.example/twinsync/internal/testutil/expect"

@@ -119,7 +119,9 @@ func (f *faultInjector) heal() {
 }
 
 // runRandomFaults returns a summary that depends on the whole run.
-func runRandomFaults(test *testing.T, seed uint64) string { return runRandomFaultsWith(test, seed, nil) }
+func runRandomFaults(test *testing.T, seed uint64) string {
+	return runRandomFaultsWith(test, seed, nil)
+}
 
 // runRandomFaultsWith takes a simulation.editOptions.
 func runRandomFaultsWith(test *testing.T, seed uint64, editOptions func(*core.Options)) string {

@@ -56,7 +56,9 @@ func ForceRecovery(directory, site string) error {
 // ChooseSecondVoters follows ForceRecovery, RestoreBackup and ReplaceSite. The node's start would do the same, but a
 // copy of the directory from before it could then choose differently, under a later topology.
 func ChooseSecondVoters(directory, name string, topology config.Topology) error {
-	return changeDisk(directory, func(disk *storage.Disk) error { return core.ChooseSecondVoters(disk, name, topology) })
+	return changeDisk(directory, func(disk *storage.Disk) error {
+		return core.ChooseSecondVoters(disk, name, topology)
+	})
 }
 
 // RestoreBackup loads a backup into the data directory of the stopped node called name, and

@@ -22,8 +22,9 @@ func (s *Site) AdoptState(source io.Reader) error {
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
 	now, periods := retentionMark{adopted.uptimeMs, adopted.timeMs}, s.policy.own
+	periods.rollupsMs = max(periods.rollupsMs, periods.readingsMs)
 	if !s.retention.staysAt(adopted.retention.horizonMs, now, periods.readingsMs) ||
-		!s.rollupRetention.staysAt(adopted.rollupRetention.horizonMs, now, max(periods.rollupsMs, periods.readingsMs)) ||
+		!s.rollupRetention.staysAt(adopted.rollupRetention.horizonMs, now, periods.rollupsMs) ||
 		!s.alarmRetention.staysAt(adopted.alarmRetention.horizonMs, now, periods.alarmsMs) {
 		return errHorizonsDiffer
 	}

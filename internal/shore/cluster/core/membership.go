@@ -79,8 +79,10 @@ func (m *membershipReconciler) proposeNextChange() {
 		}
 	}
 	for _, learner := range membership.Learners {
-		mayJoin := r.hasRedundancy() || r.mayBeSecondVoter(r.node.getNodeName(learner))
-		if mayJoin && r.hasMemberFlag(learner, flagReady) && r.raft.getProgress(learner).State == tracker.StateReplicate {
+		if !r.hasRedundancy() && !r.mayBeSecondVoter(r.node.getNodeName(learner)) {
+			continue
+		}
+		if r.hasMemberFlag(learner, flagReady) && r.raft.getProgress(learner).State == tracker.StateReplicate {
 			m.proposePromotion(learner)
 			return
 		}
