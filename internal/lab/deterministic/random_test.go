@@ -46,6 +46,18 @@ func TestRandomFaults(t *testing.T) {
 	}
 }
 
+// The simulated sites are smaller than those for which a replica asks for a peer's state by default.
+func TestRandomFaultsWithFastForward(t *testing.T) {
+	for offset := range (*seedCount + 3) / 4 {
+		t.Run(fmt.Sprint(*firstSeed+offset), func(t *testing.T) {
+			t.Parallel()
+			if _, err := RunRandom(t.Context(), Options{Seed: *firstSeed + offset, MinFastForwardBytes: 1}); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}
+
 func TestRandomFaultsUnderDecimation(t *testing.T) {
 	var skipCount atomic.Int64
 	fadeSeedCount := (*seedCount + 3) / 4

@@ -94,6 +94,7 @@ func (r *replicaProcess) boot() {
 					Capabilities:    capabilities,
 				}, logger)))
 		}}
+	options.MinFastForwardBytes = r.MinFastForwardBytes
 	if r.UsesCatalog {
 		options.Topology, options.HasCatalog = r.loadRevision(), true
 	}

@@ -77,6 +77,8 @@ type Options struct {
 	// between replicas, frequent snapshots, devices that leave timestamps to their own clock, and one
 	// whose caller repeats timestamps.
 	Stress bool
+	// MinFastForwardBytes is as in core.Options.
+	MinFastForwardBytes int64
 	// ReconfiguresDevices lets a running device change its channel list without a restart.
 	ReconfiguresDevices bool
 	// CleanStopShare is the share of a device's kills and restarts before which it closes its spool.

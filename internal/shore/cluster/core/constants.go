@@ -91,7 +91,7 @@ const (
 const (
 	defaultSnapshotInterval    = 25 * time.Second
 	defaultRetainedEntryCount  = 120_000
-	defaultMinFastForwardBytes = 64 << 10
+	defaultMinFastForwardBytes = 512 << 10
 	chunkRetryInterval         = 500 * time.Millisecond
 	transferTimeout            = 30 * time.Second
 	// verifyTimeout is how long a snapshot waits for a peer to verify its last entry.

@@ -45,10 +45,10 @@ const (
 type fastForward struct {
 	replica *replica
 	phase   fastForwardPhase
-	// restartBytes is storage.Log.EstimateRestartBytes.
-	restartBytes int64
-	request      stateRequest
-	source       *peer
+	// stateBytes is storage.Log.EstimateStateBytes.
+	stateBytes int64
+	request    stateRequest
+	source     *peer
 	// parts holds what has arrived of the update, which ends with the entry at index.
 	parts [][]byte
 	index uint64
@@ -67,9 +67,9 @@ func (f *fastForward) beginIfWorthwhile() {
 		return
 	}
 	var err error
-	if f.restartBytes, err = r.log.EstimateRestartBytes(batchBytes); err != nil {
+	if f.stateBytes, err = r.log.EstimateStateBytes(batchBytes); err != nil {
 		n.Fail(err)
-	} else if f.restartBytes >= n.options.MinFastForwardBytes {
+	} else if f.stateBytes >= n.options.MinFastForwardBytes {
 		f.phase = awaitingSource
 		f.request = stateRequest{snapshotIndex: r.log.Snapshot.Index, storedIndex: r.log.GetStoredIndex()}
 		n.fetchQueue.addReplica(r)

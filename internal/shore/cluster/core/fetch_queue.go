@@ -21,13 +21,13 @@ const (
 // replay the smallest meanwhile, so on a slow network the node takes no longer than by replay alone.
 type fetchQueue struct {
 	node *Node
-	// replicas descends by fastForward.restartBytes.
+	// replicas descends by fastForward.stateBytes.
 	replicas []*replica
 }
 
 func (q *fetchQueue) addReplica(r *replica) {
 	index, _ := slices.BinarySearchFunc(q.replicas, r, func(a, b *replica) int {
-		return cmp.Compare(b.fastForward.restartBytes, a.fastForward.restartBytes)
+		return cmp.Compare(b.fastForward.stateBytes, a.fastForward.stateBytes)
 	})
 	q.replicas = slices.Insert(q.replicas, index, r)
 }

@@ -107,8 +107,8 @@ type Options struct {
 	// RetainedEntryCount is the number of entries kept before the snapshot. A replica that lags
 	// further needs the site's whole history. The default is 20 minutes of a busy site.
 	RetainedEntryCount uint64
-	// MinFastForwardBytes is the size of its snapshot and later entries from which a restarted replica asks a peer for
-	// its state. The default is 64 KiB.
+	// MinFastForwardBytes is the storage.Log.EstimateStateBytes from which a restarted replica asks a peer for its
+	// state. The default is 512 KiB: a smaller site is replayed within the round trips of a transfer.
 	MinFastForwardBytes int64
 	// ApplyVersion identifies the logic of StateMachine.Apply. All running nodes must have the same, which the
 	// default, the peer protocol's version, ensures.

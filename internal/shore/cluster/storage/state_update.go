@@ -102,9 +102,12 @@ func (l *Log) GetStoredIndex() uint64 { return max(l.markedIndex, l.Snapshot.Ind
 // GetApplicableIndex returns the index of the last entry that is both committed and durable.
 func (l *Log) GetApplicableIndex() uint64 { return min(l.Commit, l.durableIndex) }
 
-// EstimateRestartBytes returns the size of the snapshot file, plus that of the committed entries after it, of which
-// it reads about maxLogBytes at most.
-func (l *Log) EstimateRestartBytes(maxLogBytes uint64) (byteCount int64, err error) {
+// stateBytesPerLogByte is about what a new site's state has grown to before its first snapshot.
+const stateBytesPerLogByte = 4
+
+// EstimateStateBytes estimates the size of the state after the committed entries, of which it reads about maxLogBytes
+// at most.
+func (l *Log) EstimateStateBytes(maxLogBytes uint64) (byteCount int64, err error) {
 	if l.Snapshot.FileID != 0 {
 		info, err := l.disk.fs.Stat(l.disk.getPath(l.Snapshot.FileID))
 		if err != nil {
@@ -117,7 +120,7 @@ func (l *Log) EstimateRestartBytes(maxLogBytes uint64) (byteCount int64, err err
 	}
 	entries, err := l.Entries(l.Snapshot.Index+1, l.Commit+1, maxLogBytes)
 	for _, entry := range entries {
-		byteCount += int64(len(entry.GetData()))
+		byteCount += stateBytesPerLogByte * int64(len(entry.GetData()))
 	}
 	return byteCount, err
 }
