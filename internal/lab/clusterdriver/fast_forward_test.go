@@ -93,6 +93,22 @@ func TestIdleProcessorsReplayWhileTheNetworkIsSlow(t *testing.T) {
 	}
 }
 
+func TestStallOfBothPeersEndsNoFastForward(t *testing.T) {
+	s, absent := startWithAbsentTwin(t, 0, 6)
+	for _, h := range s.hosts[1:] {
+		h.jobLatencies = map[core.JobKind]time.Duration{core.JobTransfer: 200 * time.Millisecond}
+	}
+	s.start(absent)
+	s.run(150 * time.Millisecond)
+	s.hosts[1].paused, s.hosts[2].paused = true, true
+	s.run(600 * time.Millisecond)
+	s.hosts[1].paused, s.hosts[2].paused = false, false
+	s.checker.checkConvergence()
+	for _, planned := range s.topology.Sites {
+		expect.Equal(t, "fast-forwards of "+planned.Name, s.getStatus(absent, planned.Name).FastForwardCount, 1)
+	}
+}
+
 func TestCrashAtAnyMomentOfAFastForwardLeavesHistoryWhole(t *testing.T) {
 	for step := range uint64(36) {
 		t.Run(fmt.Sprint(step), func(t *testing.T) {

@@ -51,7 +51,8 @@ func TestRandomFaultsWithFastForward(t *testing.T) {
 	for offset := range (*seedCount + 3) / 4 {
 		t.Run(fmt.Sprint(*firstSeed+offset), func(t *testing.T) {
 			t.Parallel()
-			if _, err := RunRandom(t.Context(), Options{Seed: *firstSeed + offset, MinFastForwardBytes: 1}); err != nil {
+			options := Options{Seed: *firstSeed + offset, MinFastForwardBytes: 1}
+			if _, err := RunRandom(t.Context(), options); err != nil {
 				t.Fatal(err)
 			}
 		})

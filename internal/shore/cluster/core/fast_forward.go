@@ -52,7 +52,8 @@ type fastForward struct {
 	// parts holds what has arrived of the update, which ends with the entry at index.
 	parts [][]byte
 	index uint64
-	// progressAt is the uptime of the request, and in awaitingLog the last at which the replica had a leader.
+	// progressAt is an uptime: in awaitingSource the last at which a peer was ready, or 0, then that of the request,
+	// and in awaitingLog the last at which the replica had a leader.
 	progressAt time.Duration
 	// deferred holds Raft's messages to the apply thread.
 	deferred []*raftpb.Message
@@ -155,7 +156,7 @@ func (f *fastForward) tick() {
 	case f.phase == awaitingLog && n.uptime-f.progressAt >= stateTimeout:
 		f.fallBack("the site has no leader")
 	case f.phase != fetchingState:
-	case !n.isHeard(f.source) || n.uptime-max(f.progressAt, f.source.statePartAt) >= stateTimeout:
+	case !f.source.hasReported || n.uptime-max(f.progressAt, f.source.statePartAt) >= stateTimeout:
 		f.fallBack(f.source.name + " has not sent its state")
 	}
 }

@@ -48,18 +48,20 @@ func (q *fetchQueue) tick() {
 	}
 	var smallestWaiting *replica
 	for _, r := range q.replicas {
-		if r.fastForward.phase != awaitingSource {
+		f, uptime := &r.fastForward, q.node.uptime
+		if f.phase != awaitingSource {
 			continue
 		}
 		switch source, isAnyHeard := r.chooseStateSource(fetchCounts); {
-		case source == nil && (isAnyHeard || q.node.uptime >= sourceTimeout):
-			r.fastForward.fallBack("no peer is ready to send its state")
-		case source == nil:
-		case fetchCounts[source] < maxFetchCount:
+		case source != nil && fetchCounts[source] < maxFetchCount:
 			fetchCounts[source]++
-			r.fastForward.requestState(source)
-		default:
-			smallestWaiting = r
+			f.requestState(source)
+		case source != nil:
+			smallestWaiting, f.progressAt = r, uptime
+		case f.progressAt != 0 && uptime-f.progressAt < stateTimeout:
+			smallestWaiting = r // A short stall of any node must not send all sites to the replay.
+		case isAnyHeard || uptime >= sourceTimeout:
+			f.fallBack("no peer is ready to send its state")
 		}
 	}
 	if smallestWaiting != nil && q.node.applyCount < minApplyCount {

@@ -113,7 +113,7 @@ func (s *stateSender) advanceTransfers() {
 	}
 	for _, t := range s.transfers {
 		switch r := t.replica; {
-		case r.err != nil || !s.node.isHeard(t.peer) || r.verifier.isOutvoted:
+		case r.err != nil || !t.peer.hasReported || r.verifier.isOutvoted:
 			t.refuse()
 		case t.phase == stateSending:
 			inflightBytes += t.sendParts(stateWindowBytes - min(inflightBytes, stateWindowBytes))
