@@ -7,7 +7,7 @@ served with twin-3, without those rows.
 
 **Cause.** The only voter took the answer of any of the site's twins, and any of them could become the second voter.
 
-**Fix.** `restore` and `recover` store the name of the site's first other replica. The only voter needs that twin's answer, and promotes no other
+**Fix.** `restore` and `recover` store the name of one other replica, preferably one that restores no site itself. The only voter needs that twin's answer, and promotes no other
 before it. If the site has left that twin, all of its replicas must answer. Earlier releases ignore the key, and a directory without one chooses at its start.
 
 **Tests.** `TestOnlyVoterOfAnOldDiskWaitsForTheTwinThatHasJoinedIt`, `TestOnlyVoterSavesNothingWithATwinThatAnOldDiskWouldNotAsk` and

@@ -10,21 +10,26 @@ import (
 // The only voter after a restore or a forced recovery cannot tell whether its disk is old, and another node has joined
 // it and saved entries since. So one node, which is chosen before the first start, must both answer and join first.
 
-// ChooseSecondVoters makes that choice for each log of the stopped node called name that lacks one: the first other
-// replica of its site. configured is the node's Options.Topology.
+// ChooseSecondVoters makes that choice for each log of the stopped node called name that lacks one. It prefers a node
+// that can start at once, because it is the first replica of no site and so restores none. configured is the node's
+// Options.Topology.
 func ChooseSecondVoters(disk *storage.Disk, name string, configured topology.Topology) error {
 	chosen, err := chooseTopology(configured, disk.Topology)
 	if err != nil {
 		return err
 	}
 	resolved := chosen.WithoutCatalog().Resolve().WithCatalog()
+	restoresNoSite := func(node string) bool {
+		return !slices.ContainsFunc(resolved.Sites, func(site topology.Site) bool { return site.Replicas[0] == node })
+	}
 	for _, log := range disk.GetLogs() {
 		if !slices.Equal(log.Snapshot.Membership.Voters, []uint64{log.MemberID}) || log.GetSecondVoter() != "" {
 			continue
 		}
 		site, _ := resolved.FindStoredSite(log.Site)
-		if index := slices.IndexFunc(site.Replicas, func(other string) bool { return other != name }); index >= 0 {
-			log.SetSecondVoter(site.Replicas[index])
+		others := slices.DeleteFunc(slices.Clone(site.Replicas), func(other string) bool { return other == name })
+		if len(others) > 0 {
+			log.SetSecondVoter(others[max(slices.IndexFunc(others, restoresNoSite), 0)])
 		}
 	}
 	return nil
