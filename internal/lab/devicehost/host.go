@@ -8,10 +8,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"log/slog"
 	"path/filepath"
-	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -85,11 +83,17 @@ type host struct {
 	workload *workload.Workload
 	wall     clock.Wall
 	ledger   *ledger
-	schedule Schedule
 	devices  []hostedDevice
 	sessions []Session
+
+	// scheduleMutex guards the other fields.
+	scheduleMutex sync.Mutex
+	schedule      Schedule
+	nextReadTime  time.Time
 	// precedesStart means that the process existed before the run had a start time.
 	precedesStart bool
+	// firstMs is the sessions' FirstMs. It is constant once schedule has a start time.
+	firstMs int64
 }
 
 // Run writes each row at its time until ctx ends. Rows that were due while the process did not
@@ -107,16 +111,19 @@ func Run(ctx context.Context, settings Config) (err error) {
 	if h.ledger, err = createLedger(settings.LedgerDirectory); err != nil {
 		return err
 	}
-	if err := h.runOnDevices(h.openDevice); err != nil {
+	if err := runInParallel(len(h.devices), h.openDevice); err != nil {
 		return err
 	}
-	return h.runLoop(supervise.Watch(ctx, h.injectFault))
+	if _, err := h.ledger.write(nil, 0, h.sessions); err != nil {
+		return err
+	}
+	return h.runWriters(supervise.Watch(ctx, h.injectFault))
 }
 
-func (h *host) runOnDevices(action func(index int) error) error {
+func runInParallel(count int, action func(index int) error) error {
 	var group errgroup.Group
 	group.SetLimit(openParallelism)
-	for index := range h.devices {
+	for index := range count {
 		group.Go(func() error { return action(index) })
 	}
 	return group.Wait()
@@ -146,7 +153,7 @@ func (h *host) openDevice(index int) (err error) {
 }
 
 func (h *host) close() error {
-	err := h.runOnDevices(func(index int) error {
+	err := runInParallel(len(h.devices), func(index int) error {
 		if opened := h.devices[index].Device; opened != nil {
 			return opened.Close()
 		}
@@ -175,140 +182,44 @@ func (h *host) injectFault(fault supervise.Fault) {
 	}
 }
 
-// runLoop makes at most one write per device between two updates of the ledger, so a SIGKILL
-// leaves at most one write per device in doubt.
-func (h *host) runLoop(ctx context.Context) error {
-	var nextPoll time.Time
-	timer := time.NewTimer(0)
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-timer.C:
-		}
-		now := time.Now()
-		if !now.Before(nextPoll) {
-			if err := h.poll(now); err != nil {
-				return err
-			}
-			nextPoll = now.Add(PollInterval)
-		}
-		wakeTime, err := h.writeDueRows(now, nextPoll)
-		if err = errors.Join(err, h.ledger.write(h.sessions)); err != nil {
-			return err
-		}
-		timer.Reset(time.Until(wakeTime))
+// runWriters gives each device a writer of its own, unless the host has one thread. A write waits while its device
+// encodes, and that must delay no other device.
+func (h *host) runWriters(ctx context.Context) error {
+	groupSize := len(h.devices)
+	if h.config.UsesAllCores {
+		groupSize = 1
 	}
+	group, ctx := errgroup.WithContext(ctx)
+	for first := 0; first < len(h.devices); first += groupSize {
+		w := &writer{
+			host: h, firstIndex: first, devices: h.devices[first:][:groupSize], sessions: h.sessions[first:][:groupSize],
+		}
+		group.Go(func() error { return w.run(ctx) })
+	}
+	return group.Wait()
 }
 
-// poll copies the devices' status into their sessions and follows the schedule.
-func (h *host) poll(now time.Time) error {
-	for index := range h.devices {
-		status, session := h.devices[index].Status(), &h.sessions[index]
-		session.SavedCount, session.IsAccepted = int64(status.RowsSaved), status.Accepted
-		session.ModelHash, _ = strconv.ParseUint(status.Model, 16, 64) // It is 0 for an empty Model.
-		session.IsDrained = session.IsFinished && status.RowsSaved == status.RowsWritten && status.BackfillPending == 0
+// followSchedule reads the schedule if that is due, and returns its StartMs.
+func (h *host) followSchedule(now time.Time) (startMs int64, err error) {
+	h.scheduleMutex.Lock()
+	defer h.scheduleMutex.Unlock()
+	if now.Before(h.nextReadTime) {
+		return h.schedule.StartMs, nil
 	}
+	h.nextReadTime = now.Add(PollInterval)
 	schedule, err := readSchedule(h.config.RunDirectory)
 	if err != nil || schedule.StartMs == 0 {
 		h.precedesStart = true
-		return err
+		return h.schedule.StartMs, err
 	}
 	for _, start := range schedule.Storms[min(len(h.schedule.Storms), len(schedule.Storms)):] {
 		if err := h.workload.TriggerStorm(start); err != nil {
-			return err
+			return 0, err
 		}
 	}
-	isStarting := h.schedule.StartMs == 0
+	if h.schedule.StartMs == 0 && !h.precedesStart {
+		h.firstMs = max(0, now.UnixMilli()-schedule.StartMs)
+	}
 	h.schedule = schedule
-	if isStarting {
-		return h.startSessions(now)
-	}
-	return nil
-}
-
-func (h *host) startSessions(now time.Time) error {
-	firstMs := max(0, now.UnixMilli()-h.schedule.StartMs)
-	if h.precedesStart {
-		firstMs = 0
-	}
-	err := h.runOnDevices(func(index int) error {
-		hosted := &h.devices[index]
-		hosted.session.FirstMs, hosted.session.IsStarted = firstMs, true
-		if err := hosted.feed.SkipTo(firstMs); err != nil && !errors.Is(err, io.EOF) {
-			return err
-		}
-		return hosted.readWrite()
-	})
-	return errors.Join(err, h.ledger.write(h.sessions))
-}
-
-// writeDueRows returns when the next row is due, or wakeTime if that is earlier.
-func (h *host) writeDueRows(now, wakeTime time.Time) (time.Time, error) {
-	var group errgroup.Group
-	for index := range h.devices {
-		hosted := &h.devices[index]
-		if !hosted.isWriting() || h.getDueMs(hosted) > now.UnixMilli() {
-			continue
-		}
-		if h.config.UsesAllCores {
-			// A write waits while its device encodes, and those waits must not add up over the devices.
-			group.Go(func() error { return h.makeNextWrite(hosted) })
-		} else if err := h.makeNextWrite(hosted); err != nil {
-			return wakeTime, err
-		}
-	}
-	err := group.Wait()
-	for index := range h.devices {
-		// A row that the device refused is offered again at the next wake-up.
-		if hosted := &h.devices[index]; hosted.isWriting() && !hosted.isRefusing {
-			if dueTime := time.UnixMilli(h.getDueMs(hosted)); dueTime.Before(wakeTime) {
-				wakeTime = dueTime
-			}
-		}
-	}
-	return wakeTime, err
-}
-
-func (d *hostedDevice) isWriting() bool { return d.session.IsStarted && !d.session.IsFinished }
-
-func (h *host) getDueMs(hosted *hostedDevice) int64 { return h.schedule.StartMs + hosted.next.DueMs }
-
-func (h *host) makeNextWrite(hosted *hostedDevice) error {
-	skewMs := h.workload.Scenario.SourceSkewS.Duration().Milliseconds()
-	hosted.session.MaxLateMs = max(hosted.session.MaxLateMs, time.Now().UnixMilli()-h.getDueMs(hosted))
-	hosted.isRefusing = !hosted.writeRows(h.schedule.StartMs + skewMs)
-	if hosted.isRefusing {
-		return nil
-	}
-	return hosted.readWrite()
-}
-
-// writeRows adds offsetMs to the times of d.next, and reports whether the device took it.
-func (d *hostedDevice) writeRows(offsetMs int64) bool {
-	times := d.rows.Times[:0]
-	for _, timeMs := range d.next.Times {
-		times = append(times, timeMs+offsetMs)
-	}
-	d.rows = d.next.RowTable
-	d.rows.Times = times
-	err := d.WriteRows(&d.rows)
-	if err != nil && !d.hasWarned {
-		slog.Warn("a write reported a problem", "device", d.name, "error", err)
-	}
-	d.hasWarned = err != nil
-	if err != nil && !device.IsWarning(err) {
-		return false
-	}
-	d.session.WrittenCount += int64(len(times))
-	return true
-}
-
-func (d *hostedDevice) readWrite() error {
-	err := d.feed.NextWrite(&d.next)
-	d.session.IsFinished = errors.Is(err, io.EOF)
-	if err != nil && !d.session.IsFinished {
-		return fmt.Errorf("read the next row of %s: %w", d.name, err)
-	}
-	return nil
+	return schedule.StartMs, nil
 }

@@ -26,10 +26,7 @@ type Session struct {
 
 // ledger is the file of one host process. It is overwritten in place after each round of rows.
 // It needs no sync, because it has to survive only the end of the process.
-type ledger struct {
-	file   *os.File
-	buffer []byte
-}
+type ledger struct{ file *os.File }
 
 func createLedger(directory string) (*ledger, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
@@ -40,11 +37,13 @@ func createLedger(directory string) (*ledger, error) {
 	return &ledger{file: file}, err
 }
 
-func (l *ledger) write(sessions []Session) (err error) {
-	if l.buffer, err = binary.Append(l.buffer[:0], binary.LittleEndian, sessions); err == nil {
-		_, err = l.file.WriteAt(l.buffer, 0)
+// write replaces the sessions from firstIndex on. It returns buffer, which the next call can reuse.
+func (l *ledger) write(buffer []byte, firstIndex int, sessions []Session) ([]byte, error) {
+	buffer, err := binary.Append(buffer[:0], binary.LittleEndian, sessions)
+	if err == nil {
+		_, err = l.file.WriteAt(buffer, int64(firstIndex*binary.Size(Session{})))
 	}
-	return err
+	return buffer, err
 }
 
 // ReadSessions returns, for each of deviceCount devices, its sessions from oldest to newest.
