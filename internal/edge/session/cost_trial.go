@@ -11,6 +11,10 @@ import (
 // measure, until one fails to lower the estimate.
 const trialScanCount = 128
 
+// A write waits for a trial's frame, and a site's lanes widen together. trialFrameScanCount and trialPathCount keep
+// that wait near a live frame's; see journal/decisions/cost-trial-cpu.md.
+const trialFrameScanCount, trialPathCount = 16, 4
+
 // costTrial encodes the rows of a degraded lane as its next restoration would, and discards the frames. The gateway
 // restores a lane only if its report fits, and no real frame can show that the cost of an unused step has fallen.
 type costTrial struct {
@@ -21,6 +25,8 @@ type costTrial struct {
 	activity   activity
 	size       int
 	hasLearned bool
+	// frameSampleCount is the number of samples in rows.
+	frameSampleCount float64
 }
 
 // updateCostTrial takes the row with the spool index rowIndex, whose samples are in l.latest.
@@ -40,6 +46,7 @@ func (l *lane) updateCostTrial(now time.Duration, rowIndex uint64, timeMs int64,
 	}
 	if l.cost.trial == nil || l.cost.trial.level != level {
 		l.cost.trial = &costTrial{level: level, encoder: codec.NewEncoder(l.Channels, 0)}
+		l.cost.trial.encoder.SetPathCount(trialPathCount)
 		l.cost.trial.rows.Reset(len(l.Channels))
 	}
 	trial := l.cost.trial
@@ -49,12 +56,14 @@ func (l *lane) updateCostTrial(now time.Duration, rowIndex uint64, timeMs int64,
 			qualities[column], values[column] = sample.quality, sample.value
 		}
 	}
-	trial.activity = trial.activity.add(row, 1)
+	trial.activity, trial.frameSampleCount = trial.activity.add(row, 1), trial.frameSampleCount+row.sampleCount
 	isPhaseComplete := trial.activity.sampleCount >= float64(trialScanCount*len(l.Channels))
-	if isPhaseComplete || len(trial.rows.Times) >= codec.GetRowLimit(len(l.Channels)) {
+	if isPhaseComplete || trial.frameSampleCount >= float64(trialFrameScanCount*len(l.Channels)) ||
+		len(trial.rows.Times) >= codec.GetRowLimit(len(l.Channels)) {
 		codec.MergeRows(&trial.rows)
 		trial.size += len(trial.encoder.Encode(nil, &trial.rows, schema.Parameters{Level: level})) - codec.FrameOverhead
 		trial.rows.Reset(len(l.Channels))
+		trial.frameSampleCount = 0
 	}
 	if !isPhaseComplete {
 		return
