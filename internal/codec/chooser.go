@@ -38,7 +38,8 @@ const (
 // The kind of predictor that is not in use codes every frame too, with a state of its own, into a
 // buffer that is discarded.
 type chooser struct {
-	gridFinder field.GridFinder
+	gridFinder         field.GridFinder
+	allowsCompactMarks bool
 	// model is nil, or has the part that fits the lane. A slow lane has no part, and takes the model's prior.
 	model     *Model
 	part      *trained.Lane

@@ -41,8 +41,9 @@ const (
 	// shortChecksumSize replaces ChecksumSize in segments of earlier releases, whose version lacks longChecksumFlag.
 	shortChecksumSize = 2
 	longChecksumFlag  = 0x80
-	// marksFlag is in the version of a state that has a markModel. No keyframe has it.
-	marksFlag = 0x40
+	// marksFlag is in the version of a state that has a markModel, and compactMarksFlag too if that has compactMarks.
+	// No keyframe has them.
+	marksFlag, compactMarksFlag = 0x40, 0x10
 	// slowFlag is in the version of a segment that has the slow predictor, and no other.
 	slowFlag = 0x20
 	// FrameOverhead is the typical number of a frame's bytes that do not depend on its rows.

@@ -128,7 +128,7 @@ func (l *lane) codeFrame(w *workspace, p schema.Parameters, chooser *chooser, at
 	l.hasKeyframe = true
 	l.reference.attachment = l.reference.attachment[:0]
 	attachedGuards, attachment := splitGuardSet(attachment)
-	l.codeParameters(p, attachedGuards, len(table.Marks) > 0 && !c.IsDecoding)
+	l.codeParameters(p, attachedGuards, selectMarkFormat(table, chooser))
 	l.codeRingStart(chooser)
 	l.scans.CodeCount(c, table, GetRowLimit(len(l.channels)), l.parameters.current.Decimated)
 	l.codeReference(w, chooser, attachment)

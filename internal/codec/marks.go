@@ -13,7 +13,9 @@ import (
 // markModel codes which Good samples are schema.Held, and which faults are a schema.DisputeMark. A lane has none until
 // its segment's first such sample, so a source that holds nothing pays nothing.
 type markModel struct {
-	channels  []channelMarks
+	channels []channelMarks
+	// compact is nil until the segment changes to the compact marks.
+	compact   *compactMarks
 	isDispute entropy.BitModel
 	duration  entropy.IntegerModel
 }
@@ -22,14 +24,54 @@ type channelMarks struct {
 	// value is the last decoded number, and history has one bit per recent number, set if that was held.
 	value   schema.Value
 	history uint8
-	// isHeld is indexed by whether the decoded number has changed, and by the last two bits of history.
+	// isHeld is indexed by whether the decoded number has changed, and by the last two bits of history. The compact
+	// marks have their own index.
 	isHeld [8]entropy.BitModel
-	// hasHeld is the one flag of a widened frame. It is indexed by whether history has a held number.
+	// hasHeld is the one flag of a widened frame. It is indexed by whether history has a held number. The compact marks
+	// do not use it.
 	hasHeld [2]entropy.BitModel
 }
 
-func newMarkModel(channelCount int) *markModel {
-	return &markModel{channels: make([]channelMarks, channelCount)}
+// markFormat is the code of a segment's marks. It only rises.
+type markFormat uint8
+
+const (
+	marksNone markFormat = iota
+	marksPlain
+	marksCompact
+)
+
+func (l *lane) getMarkFormat() markFormat {
+	switch {
+	case l.marks == nil:
+		return marksNone
+	case l.marks.compact == nil:
+		return marksPlain
+	}
+	return marksCompact
+}
+
+// raiseMarkFormat changes to the next markFormat, which must exist.
+func (l *lane) raiseMarkFormat() {
+	if l.marks == nil {
+		l.marks = &markModel{channels: make([]channelMarks, len(l.channels))}
+	} else {
+		l.marks.startCompact(l.channels)
+	}
+}
+
+// AllowCompactMarks states whether the decoder reads the compact marks. A segment that has them keeps them.
+func (e *Encoder) AllowCompactMarks(isAllowed bool) { e.chooser.allowsCompactMarks = isAllowed }
+
+// selectMarkFormat returns the least markFormat for the frame with table. chooser is nil when decoding.
+func selectMarkFormat(table *scan.Table, chooser *chooser) markFormat {
+	switch {
+	case chooser == nil || len(table.Marks) == 0:
+		return marksNone
+	case chooser.allowsCompactMarks:
+		return marksCompact
+	}
+	return marksPlain
 }
 
 // codeMarks follows the values of table, which predict the flags, and replaces its base qualities.
@@ -53,14 +95,21 @@ func (l *lane) codeMarks(table *scan.Table) {
 		// sample of a channel with a guard or a lease. Backfill restores the others.
 		_, hasOverride := field.FindOverride(p.Overrides, column)
 		isCoarse := lastCell >= 0 && !hasOverride && table.Bounds[lastCell] > l.channels[column].Bound
-		if isCoarse {
+		if m.compact != nil && lastCell >= 0 {
+			hasHeld = m.compact.codeHolding(c, column, table.SampleTimes[lastCell], hasHeld, isCoarse)
+		} else if isCoarse {
 			hasHeld = c.CodeFlag(&channel.hasHeld[numeric.ToInt(channel.history != 0)], hasHeld)
 		}
 		for cell := column; cell < cellCount; cell += table.Width {
 			switch quality := &table.Qualities[cell]; quality.GetBase() {
 			case schema.Good:
 				isHeld := hasHeld
-				if !isCoarse || hasHeld && cell == lastCell {
+				switch {
+				case isCoarse && (!hasHeld || cell != lastCell):
+				case m.compact != nil:
+					class := classifyDistance(channel.value, table.Values[cell], table.Bounds[cell])
+					isHeld = m.compact.codeHeld(c, column, channel, class, *quality == schema.Held, isCoarse)
+				default:
 					context := numeric.ToInt(table.Values[cell] != channel.value)<<2 | int(channel.history&3)
 					isHeld = c.CodeFlag(&channel.isHeld[context], *quality == schema.Held)
 				}
@@ -90,4 +139,7 @@ func (m *markModel) visitState(v *entropy.StateVisitor) {
 	}
 	entropy.VisitSigned(v, &m.isDispute)
 	v.VisitIntegerModels(&m.duration)
+	if m.compact != nil {
+		m.compact.visitState(v)
+	}
 }

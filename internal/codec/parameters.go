@@ -59,27 +59,24 @@ type thresholdModel struct {
 	numbers                    exact.NumberModel
 }
 
-// codeParameters also starts l.marks if hasMarks. An allocation that changes nothing signals that, once per segment.
-func (l *lane) codeParameters(p schema.Parameters, attachedGuards GuardSet, hasMarks bool) {
+// codeParameters also raises the markFormat to format. An allocation that changes nothing signals each step.
+func (l *lane) codeParameters(p schema.Parameters, attachedGuards GuardSet, format markFormat) {
 	c, model := &l.coder, &l.parameters
 	namesGuards := l.shouldNameGuards(p.Overrides)
 	current := &model.current
 	current.Skip = schema.SkipNone
-	startsMarks, isNew := hasMarks && l.marks == nil, namesGuards || !isSameAllocation(&p, current)
-	hasNewAllocation := c.CodeFlag(&model.hasNewAllocation, isNew || startsMarks)
-	if hasNewAllocation && l.marks == nil {
-		first := p
-		if startsMarks {
-			first = *current
+	isNew := namesGuards || !isSameAllocation(&p, current)
+	hasNewAllocation := c.CodeFlag(&model.hasNewAllocation, isNew || l.getMarkFormat() < format)
+	for hasNewAllocation {
+		next, raisesFormat := p, l.getMarkFormat() < format
+		if raisesFormat {
+			next = *current
 		}
-		if !l.codeAllocation(first, namesGuards && !startsMarks, attachedGuards) {
-			l.marks = newMarkModel(len(l.channels))
-			if hasNewAllocation = c.CodeRawBit(isNew); hasNewAllocation {
-				l.codeAllocation(p, namesGuards, attachedGuards)
-			}
+		if l.codeAllocation(next, namesGuards && !raisesFormat, attachedGuards) || l.getMarkFormat() == marksCompact {
+			break
 		}
-	} else if hasNewAllocation {
-		l.codeAllocation(p, namesGuards, attachedGuards)
+		l.raiseMarkFormat()
+		hasNewAllocation = c.CodeRawBit(isNew || l.getMarkFormat() < format)
 	}
 	current.ClockErrorMs = uint32(c.CodeChange(&model.clockError, int64(current.ClockErrorMs), int64(p.ClockErrorMs)))
 	l.checksum.Add(uint64(current.ClockErrorMs)<<32 | uint64(current.Decision)<<16 | uint64(current.Reason)<<8 |

@@ -3,6 +3,7 @@ package codec
 import (
 	"fmt"
 	"math"
+	"math/bits"
 
 	"twinsync.example/twinsync/internal/codec/internal/entropy"
 	v1 "twinsync.example/twinsync/internal/codec/v1"
@@ -26,6 +27,9 @@ func (l *lane) getVersion() byte {
 	}
 	if l.marks != nil {
 		flags |= marksFlag
+	}
+	if l.getMarkFormat() == marksCompact {
+		flags |= compactMarksFlag
 	}
 	if l.predictors.slow != nil {
 		flags |= slowFlag
@@ -65,9 +69,9 @@ func RestoreDecoder(channels []schema.Channel, state []byte) (*Decoder, error) {
 	} else {
 		decoder.allocate(channels, len(state) > 0 && state[0]&slowFlag != 0)
 		if len(state) > 0 {
-			decoder.setVersion(state[0] &^ marksFlag)
-			if state[0]&marksFlag != 0 {
-				decoder.marks = newMarkModel(len(channels))
+			decoder.setVersion(state[0] &^ (marksFlag | compactMarksFlag))
+			for range bits.OnesCount8(state[0] & (marksFlag | compactMarksFlag)) {
+				decoder.raiseMarkFormat()
 			}
 		}
 		err = entropy.RestoreState(state, decoder.getVersion(), decoder.visitState)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/protocol/capability"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -70,6 +71,9 @@ type Directive struct {
 	RetentionMs  int64
 	Controls     []ChannelControl
 	FormerGuards []FormerGuards
+	// Capabilities holds the active ones that are offered to devices, and that the accepted Register has listed. The
+	// earlier release lists none, and parses only a Directive without any.
+	Capabilities capability.Set
 }
 
 // Append appends the versioned encoding that ParseDirective reads.
@@ -97,7 +101,7 @@ func (d *Directive) Append(dst []byte) []byte {
 	for _, former := range d.FormerGuards {
 		dst = appendGuards(wire.AppendString(dst, former.Channel), former.Guards)
 	}
-	return dst
+	return d.Capabilities.AppendTail(dst)
 }
 
 func appendGuards(dst []byte, guards []float64) []byte {
@@ -144,6 +148,7 @@ func ParseDirective(payload []byte) (Directive, error) {
 	for range reader.ReadCount() {
 		directive.FormerGuards = append(directive.FormerGuards, FormerGuards{reader.ReadString(), readGuards(reader)})
 	}
+	directive.Capabilities = capability.ReadTail(reader)
 	if err := reader.Finish(); err != nil {
 		return Directive{}, fmt.Errorf("parse directive: %w", err)
 	}

@@ -8,6 +8,7 @@ import (
 	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/protocol/capability"
 	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -102,6 +103,7 @@ func (s *Sender) encodeFrame(
 ) unsavedFrame {
 	s.offerModel(g)
 	g.encoder.AllowGuardSet(g.namesGuards)
+	g.encoder.AllowCompactMarks(s.control.directive.Capabilities.Has(capability.CompactMarks))
 	s.scratch = s.scratch[:0]
 	if g.nextSequence == 0 {
 		s.scratch = g.header.Append(s.scratch)

@@ -133,7 +133,7 @@ func New(options Options, now time.Duration, wallMs int64) *Sender {
 		spool:        options.Spool,
 		models:       options.Models,
 		pathCount:    cmp.Or(options.PathCount, codec.DefaultPathCount),
-		capabilities: options.Capabilities.GetDeviceSet(),
+		capabilities: options.Capabilities.GetDeviceSet() | options.Capabilities.GetOfferedSet(),
 		firstIndex:   options.Spool.EndIndex(),
 		timeline:     newTimeline(now, wallMs),
 		steps:        newStepHistory(width),

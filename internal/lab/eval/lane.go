@@ -53,12 +53,14 @@ func newLaneRun(lane schema.Lane, identity uint64, newEncoder func([]schema.Chan
 	if len(lane.Channels) > 0 {
 		priority = lane.Channels[0].Priority
 	}
+	encoder := newEncoder(lane.Channels, identity)
+	encoder.AllowCompactMarks(true)
 	return &laneRun{
 		lane:            lane,
 		widenMs:         math.MaxInt64,
 		intervalMs:      interval.Milliseconds(),
 		rows:            schema.RowTable{Width: len(lane.Channels)},
-		encoder:         newEncoder(lane.Channels, identity),
+		encoder:         encoder,
 		decoder:         codec.NewDecoder(lane.Channels, identity),
 		payload:         payload,
 		violationCount:  violationCount,

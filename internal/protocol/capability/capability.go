@@ -58,6 +58,9 @@ type Definition struct {
 	Bit                               Set
 	Name                              string
 	ConcernsGateways, ConcernsDevices bool
+	// IsOfferedToDevices means that a device may use it once shore says that it is active. One that lacks it goes on
+	// without it.
+	IsOfferedToDevices bool
 }
 
 // Registry holds the capabilities of one build. The nil Registry stands for Supported.
@@ -90,6 +93,11 @@ func (r Registry) GetGatewaySet() Set {
 // GetDeviceSet returns those that concern devices.
 func (r Registry) GetDeviceSet() Set {
 	return r.selectSet(func(d Definition) bool { return d.ConcernsDevices })
+}
+
+// GetOfferedSet returns those that are offered to devices.
+func (r Registry) GetOfferedSet() Set {
+	return r.selectSet(func(d Definition) bool { return d.IsOfferedToDevices })
 }
 
 // GetShoreSet returns those that concern only twins.

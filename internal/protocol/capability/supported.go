@@ -7,6 +7,7 @@ const (
 	LastingGuardSets Set = 1 << 2
 	LoadLevels       Set = 1 << 3
 	FrameDigests     Set = 1 << 4
+	CompactMarks     Set = 1 << 5
 	FastForward      Set = 1 << 8
 )
 
@@ -17,5 +18,6 @@ var Supported = Registry{
 	{Bit: LastingGuardSets, Name: "lasting-guard-sets"},
 	{Bit: LoadLevels, Name: "load-levels", ConcernsGateways: true},
 	{Bit: FrameDigests, Name: "frame-digests"},
+	{Bit: CompactMarks, Name: "compact-marks", IsOfferedToDevices: true},
 	{Bit: FastForward, Name: "fast-forward"},
 }

@@ -13,12 +13,19 @@ func (c *controller) setCapabilities(active capability.Set) {
 	if active == c.capabilities {
 		return
 	}
+	activated := active &^ c.capabilities
 	if c.capabilities = active; active.Has(capability.AlarmEpisodes) {
 		c.activateAlarmEpisodes()
 	}
 	c.sendAllControls(slices.DeleteFunc(slices.Clone(c.devices), func(device *deviceState) bool {
-		return device.isRemoved || c.findMissingCapabilities(&device.owner) == 0
+		return device.isRemoved ||
+			c.findMissingCapabilities(&device.owner)|c.findOfferedCapabilities(&device.owner)&activated == 0
 	}))
+}
+
+// findOfferedCapabilities returns the active capabilities that are offered to devices, and that request has.
+func (s *sharedState) findOfferedCapabilities(request *registration) capability.Set {
+	return s.capabilities & s.registry.GetOfferedSet() & request.Capabilities
 }
 
 // findMissingCapabilities returns the active capabilities that concern devices, and that request lacks.

@@ -48,3 +48,18 @@ func TestActivationRefusesADeviceThatHasJustGoneBack(t *testing.T) {
 	replies := f.applyInput(Input{Capabilities: shoreBit | deviceBit}).Replies
 	expect.Equal(t, "status", parseDirective(t, replies[0]).Status, protocol.Refused)
 }
+
+func TestOfferedCapabilityReachesOnlyTheDevicesThatListIt(t *testing.T) {
+	const offered = capability.CompactMarks
+	f := newFixture(t, Options{})
+	f.addDevice("older")
+	newer := f.addDevice("newer")
+	newer.register.Capabilities = offered
+	f.register(newer)
+	f.restoreSnapshot(f.takeSnapshot())
+	expect.Equal(t, "supported beside an older device", f.site.SelectSupported(offered), offered)
+	replies := f.applyInput(Input{Capabilities: offered}).Replies
+	expect.Equal(t, "replies", len(replies), 1)
+	expect.Equal(t, "device", replies[0].Device, "newer")
+	expect.Equal(t, "capabilities", parseDirective(t, replies[0]).Capabilities, offered)
+}

@@ -43,5 +43,6 @@ func (w *worker) encodeControls(device *deviceState) protocol.Reply {
 	device.recordGuardSets(w.controls, w.ingester.capabilities)
 	return w.encodeDirective(device, device.owner.incarnation, protocol.Directive{
 		Status: protocol.Accepted, Controls: w.controls, FormerGuards: device.alarms.ListFormerGuards(),
+		Capabilities: w.ingester.findOfferedCapabilities(&device.owner),
 	})
 }

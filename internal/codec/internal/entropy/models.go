@@ -53,6 +53,9 @@ func (c *Coder) CodeFlag(model *BitModel, bit bool) bool {
 	return bit
 }
 
+// LimitCount makes m adapt at least as fast as after count observations.
+func (m *BitModel) LimitCount(count BitModel) { *m = *m&^maxCount | min(*m&maxCount, count) }
+
 // CodeSymbol codes a number below len(tree), which is a power of two, bit by bit. Index 0 is unused.
 func (c *Coder) CodeSymbol(tree []BitModel, symbol int) int {
 	node := 1

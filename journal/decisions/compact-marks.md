@@ -1,0 +1,53 @@
+# Held flags for a third of the bytes
+
+All data is simulated. This replaces the code, but not the meaning, of [the held flags](held-and-disputed.md#what-the-flag-costs).
+
+## The problem
+
+At the storm's peak, 600 turbines spent 14.4 of 218 kbps on held flags: 6.8 in `high`, and 7.6 in the widened lanes
+([the table](../measurements/where-bytes-go-on-change.md)). Only about 1% of `high`'s bounded samples are held then.
+
+## Options
+
+The flags of 100 turbines were recorded in `simulate` (seed 11), and coded again offline. Figures are kbps for 600 turbines from 46 to 58 s.
+
+| Exact flags of `high` | Peak | Mean of the run |
+| --- | --- | --- |
+| As released: has the number changed, and the last two flags | 4.97 | 14.9 |
+| The same, with priors, and free beyond two bounds | 3.23 | 14.1 |
+| Six classes of the distance between the decoded numbers, and the last flag | 3.01 | 13.9 |
+| Four classes, with a memory of 255 samples | 2.83 | 13.8 |
+| Six classes and the channel's recent rate of flags, shared by the lane | 2.64 | 14.1 |
+| A logistic model of eight inputs | 2.57 | 14.0 |
+
+The codec has four classes, the last flag and the short memory. The last flag gains nothing here, but real setpoints rest for long times.
+The two best options need more state and arithmetic on shore for 0.2 kbps.
+
+| Widened lanes | Peak |
+| --- | --- |
+| As released: one flag per channel and frame for "any is held", and the newest sample's own | 7.6, in the full run |
+| Of that, the newest sample's flag alone | 1.03 |
+| The same by the distance, shared by the lane | 0.76 |
+
+The flag for "any is held" was nearly a fair coin: a frame of 35 samples has a held one about every second time. It told readers
+almost nothing, so a channel now counts as holding for 10 minutes after a held sample.
+
+## What it gains and costs
+
+In the full run the flags fall from 14.4 to 5.0 kbps: 3.8 in `high`, and 1.2 in the others. At nominal bounds in fair weather they
+fall by only 6%, because there they are information: a quiet sensor repeats its reading at random.
+
+The price is more extra flags. While a holding channel is widened, all of its samples but each frame's newest read as `held` until backfill
+replaces them. The live value, and every sample of a channel with a guard or a lease, and so with an alarm rule, keep their exact flags.
+
+## Rejected
+
+- **Flagging the newest widened sample too**, for 0.8 kbps. A condition with `require_measured` would be undetermined for the whole storm.
+- **Coarse flags at nominal bounds.** Nothing would ever correct them.
+- **Skipping the residual of a held sample.** The distance class takes the same information from the other side, and leaves the predictors alone.
+
+## The capability
+
+If it concerned devices, one offline turbine would hold it back for the whole site, and no device could return to 0.5.0. It is therefore
+*offered*: the twins activate it alone, and tell the devices that have listed it. A segment can start before that directive, and lasts for hours, so
+a second allocation that changes nothing switches a running segment.
