@@ -31,19 +31,23 @@ func (i *Input) getMaxInterval(limit, remaining time.Duration) float64 {
 	return longest + (shortest-longest)*max(repairable, 0)/shortest
 }
 
-// shortenHighInterval keeps highMargin for as long as widening the other lanes pays for it. In a fade, or if every
-// repair would be late otherwise, they are also decimated for it.
+// shortenHighInterval keeps highMargin for as long as widening the other lanes pays for it. They are also decimated for
+// it in a fade, and otherwise only for an interval that leaves time for a repair.
 func (p *plan) shortenHighInterval() {
 	slack, longer := p.repairSlacks[schema.High], p.maxIntervals[schema.High]
-	limit := p.limits[schema.High].Seconds()
-	isEssential := p.input.IsFaded || slack < limit/intervalRange
-	if slack <= 0 || !isEssential && p.hasReached(decimate) {
+	if slack <= 0 {
 		return
 	}
-	p.maxIntervals[schema.High] = max(slack-highMargin*limit, limit/shortIntervalRange)
-	if p.getSpareRate(isEssential) < 0 {
-		p.maxIntervals[schema.High] = longer
+	limit := p.limits[schema.High].Seconds()
+	trySeconds := func(seconds float64, decimates bool) bool {
+		p.maxIntervals[schema.High] = max(seconds, limit/shortIntervalRange)
+		return p.getSpareRate(decimates) >= 0
 	}
+	if (p.input.IsFaded || !p.hasReached(decimate)) && trySeconds(slack-highMargin*limit, p.input.IsFaded) ||
+		slack < limit/intervalRange && trySeconds(slack, true) {
+		return
+	}
+	p.maxIntervals[schema.High] = longer
 }
 
 // ageStepCount is the number of intervals that allowForAgeExcess tries.

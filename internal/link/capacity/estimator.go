@@ -95,8 +95,9 @@ type Estimator struct {
 	// settledMinDelay is minDelay as of the last probe or change of state.
 	settledMinDelay time.Duration
 
-	history   history
-	lossWatch lossWatch
+	history       history
+	lossWatch     lossWatch
+	standingQueue standingQueue
 	// The last sample was on clock, with clockMinDelay. clockOffset converts that clock to the history's.
 	clock                      int
 	clockMinDelay, clockOffset time.Duration
@@ -194,6 +195,8 @@ func (e *Estimator) GetPacingRate(now time.Duration) float64 {
 		return 0
 	case e.state == Verifying:
 		return min(e.finding.rate*(1-e.finding.rateError), e.GetCapacity())
+	case now < e.standingQueue.drainEnd && !e.IsFaded():
+		return e.GetCapacity() * (1 - drainShare)
 	}
 	return e.GetCapacity()
 }
@@ -250,6 +253,7 @@ func (e *Estimator) AddSample(now time.Duration, sample Sample, sentTotal int64)
 		e.history.updateNoise()
 	}
 	e.updateHold(now)
+	e.updateStandingQueue(now)
 	hasLossRisen := !e.isProbePacket(sample.SendTime) && e.lossWatch.addPoint(e.history.getLast())
 	found := findSaturation(&e.history, e.minDelay.GetValue().Seconds())
 	// A probe saturates the link on purpose.

@@ -87,14 +87,16 @@ func (s *scenario) send() {
 		rate = min(rate, s.load)
 	}
 	for s.pacer.Refill(s.now, rate); s.pacer.CanSend(); s.pacer.Charge(link.MaxMTU) {
-		s.uplink.Send(s.now, linkemu.Packet{
-			Payload: make([]byte, link.MaxMTU-linkemu.HeaderSize), Destination: len(s.packets),
-		})
-		sample := capacity.Sample{
-			SendTime: s.now, Size: link.MaxMTU, SentTotal: int64((len(s.packets) + 1) * link.MaxMTU),
-		}
-		s.packets = append(s.packets, sentPacket{Sample: sample})
+		s.sendPacket()
 	}
+}
+
+func (s *scenario) sendPacket() {
+	s.uplink.Send(s.now, linkemu.Packet{
+		Payload: make([]byte, link.MaxMTU-linkemu.HeaderSize), Destination: len(s.packets),
+	})
+	sample := capacity.Sample{SendTime: s.now, Size: link.MaxMTU, SentTotal: int64((len(s.packets) + 1) * link.MaxMTU)}
+	s.packets = append(s.packets, sentPacket{Sample: sample})
 }
 
 // run describes the first hold, each entry into Verifying or Draining, each change of the capacity by 5%, and the end.
