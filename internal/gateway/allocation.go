@@ -78,6 +78,7 @@ func (c *Core) reallocate(now time.Duration) {
 			d.lanes[priority].followAllocation()
 		}
 	}
+	c.requester.roundRobin.updateLanes(c.devices, c.allocation.Schedules[schema.High])
 	c.sender.SetPolicy(send.Policy{
 		CopyCount: c.allocation.CopyCount, ParityDelay: c.allocation.ParityDelay, BatchDelay: c.allocation.BatchDelay,
 		FrameInterval: c.allocation.HighPeriod, HighWait: input.Waits[schema.High],

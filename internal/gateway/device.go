@@ -135,6 +135,7 @@ func (d *device) handleFrame(now time.Duration, frame *lan.Frame) error {
 	}
 	switch {
 	case frame.Class < schema.PriorityCount:
+		d.lanes[frame.Class].handle = item.flow.GetHandle()
 		d.lanes[frame.Class].handleFrame(now, len(frame.Payload))
 	case frame.Class == lan.ClassBackfill:
 		d.backfill.usedBytes += uint64(len(frame.Payload))

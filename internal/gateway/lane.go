@@ -34,6 +34,8 @@ type lane struct {
 	channelCount float64
 	// serial is the order of creation.
 	serial uint64
+	// handle is that of the flow with its last frame.
+	handle uint16
 
 	state laneState
 	// queueIndex is valid in laneWaiting. requestTime and requestedBytes, the expected size of the frame, are valid in

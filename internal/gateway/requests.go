@@ -28,6 +28,7 @@ type requester struct {
 	tickTime time.Duration
 	// sizeMeter measures the frames of Normal and Low.
 	sizeMeter, highSizeMeter sizeMeter
+	roundRobin               roundRobin
 	// laneCount counts the lanes that were ever created.
 	laneCount uint64
 }
@@ -37,6 +38,7 @@ func (r *requester) update(now time.Duration, schedules *schedules, rate float64
 	elapsed := (now - r.updateTime).Seconds()
 	r.tickTime = max(min(now-r.updateTime, lan.HeartbeatInterval), r.tickTime-r.tickTime/8)
 	r.updateTime, r.rate = now, rate
+	r.roundRobin.addCredit(elapsed)
 	for priority := range r.queues {
 		r.queues[priority].addCredit(elapsed, schedules[priority].Interval)
 		r.pendingBytes[priority] = max(r.pendingBytes[priority]-rate*elapsed, 0)
@@ -85,6 +87,9 @@ func (r *requester) requestFrames(
 
 // findEarliestDeadline returns the most urgent lane of priorities that may be requested now, or nil.
 func (r *requester) findEarliestDeadline(now time.Duration, schedules *schedules, priorities []schema.Priority) *lane {
+	if priorities[0] == schema.High && r.roundRobin.period > 0 {
+		return r.roundRobin.findNextLane(now, &r.queues[schema.High])
+	}
 	var earliest *lane
 	shortest := min(schedules[schema.Normal].MaxInterval, schedules[schema.Low].MaxInterval)
 	getDeadline := func(l *lane) time.Duration {

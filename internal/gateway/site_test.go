@@ -45,6 +45,8 @@ type testSite struct {
 	// lags holds each lane's lag every testRowPeriod; changeCount counts changes of allocations.
 	lags        [schema.PriorityCount][]time.Duration
 	changeCount int
+	// onDelivery, unless it is nil, takes each message that shore delivers.
+	onDelivery func(protocol.Message)
 }
 
 type testOutput struct {
@@ -164,6 +166,9 @@ func (s *testSite) killFirstGateway() {
 }
 
 func (s *testSite) deliver(message protocol.Message) {
+	if s.onDelivery != nil {
+		s.onDelivery(message)
+	}
 	switch number := message.Segment.Number; {
 	case number == backfillSegment:
 		s.backfillBytes += len(message.Payload)
@@ -213,7 +218,7 @@ func (s *testSite) run(duration time.Duration) {
 			s.t.Fatal(err)
 		}
 		for index, d := range s.devices {
-			isRowDue := index%phaseCount == int(s.now/TickInterval)%phaseCount
+			isRowDue := (index+d.phaseOffset)%phaseCount == int(s.now/TickInterval)%phaseCount
 			if isRowDue {
 				s.sampleDevice(d)
 			}

@@ -113,6 +113,9 @@ func (f *Flow) moveMessages(start int) {
 	}
 }
 
+// GetHandle returns the number by which blocks name the flow. Consecutive handles take the fewest bits.
+func (f *Flow) GetHandle() uint16 { return f.handle }
+
 // GetNextSequence returns the sequence number of the payload that Write takes next.
 func (f *Flow) GetNextSequence() uint64 { return f.firstSequence + f.writtenCount - 1 }
 
