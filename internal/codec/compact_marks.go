@@ -48,7 +48,8 @@ type compactChannel struct {
 // startCompact replaces the probabilities of the held flags with their priors.
 func (m *markModel) startCompact(channels []schema.Channel) {
 	priors := [2][distantClass]float64{{0.2, 0.1, 0.06, 0.02}, {0.6, 0.15, 0.08, 0.03}}
-	k := &compactMarks{channels: make([]compactChannel, len(channels)), isDistantHeld: entropy.NewBitModel(1.0/1024, 64)}
+	k := &compactMarks{channels: make([]compactChannel, len(channels))}
+	k.isDistantHeld = entropy.NewBitModel(1.0/1024, 64)
 	k.isHolding = [2]entropy.BitModel{entropy.NewBitModel(0.2, 2), entropy.NewBitModel(1-1.0/1024, 64)}
 	for wasHeld := range priors {
 		for class, probability := range priors[wasHeld] {
@@ -89,7 +90,9 @@ func (k *compactMarks) codeHolding(c *entropy.Coder, column int, lastMs int64, h
 }
 
 // codeHeld codes the exact flag of a number of column, whose other models are in marks.
-func (k *compactMarks) codeHeld(c *entropy.Coder, column int, marks *channelMarks, class int, isHeld, isCoarse bool) bool {
+func (k *compactMarks) codeHeld(
+	c *entropy.Coder, column int, marks *channelMarks, class int, isHeld, isCoarse bool,
+) bool {
 	channel := &k.channels[column]
 	switch wasHeld := numeric.ToInt(channel.wasHeld); {
 	case class == distantClass:

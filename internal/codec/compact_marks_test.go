@@ -56,7 +56,8 @@ func expectFlags(t *testing.T, sent, decoded *schema.RowTable) (extraCount int) 
 		} else if decoded.Qualities[cell] != quality {
 			t.Fatalf("cell %d has the quality %v, expected %v", cell, decoded.Qualities[cell], quality)
 		}
-		if quality.IsGood() && math.Abs(decoded.Values[cell].Float()-sent.Values[cell].Float()) > decoded.Bounds[cell] ||
+		distance := math.Abs(decoded.Values[cell].Float() - sent.Values[cell].Float())
+		if quality.IsGood() && distance > decoded.Bounds[cell] ||
 			quality == schema.DisputeMark && decoded.Values[cell] != sent.Values[cell] {
 			t.Fatalf("cell %d has the value %v, expected %v", cell, decoded.Values[cell], sent.Values[cell])
 		}
@@ -109,7 +110,7 @@ func TestCompactMarksTakeFewerBytes(t *testing.T) {
 		}
 		unflagged := countBytes(false, false)
 		if ratio := (countBytes(true, true) - unflagged) / (countBytes(true, false) - unflagged); ratio > maxRatio {
-			t.Errorf("at level %d, compact flags take %.2f times the bytes, expected at most %v", level, ratio, maxRatio)
+			t.Errorf("level %d: compact flags take %.2f times the bytes, expected at most %v", level, ratio, maxRatio)
 		}
 	}
 }

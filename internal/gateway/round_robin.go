@@ -13,7 +13,7 @@ const (
 	// minRoundRobinLaneCount and minRoundRobinRowCount, per frame, are the least from which the saved handles outweigh
 	// the additional frames.
 	minRoundRobinLaneCount, minRoundRobinRowCount = 64, 3
-	// A request comes up to a row period after the lane's newest row. The period of a round is therefore shorter than the
+	// A request comes up to a row period after the lane's newest row. A round is therefore shorter than the
 	// longest interval by roundRobinLeadShare of a row period, which leaves repairs as punctual on average.
 	roundRobinLeadShare = 0.7
 	// Neighbors are in phase if their last sent rows are within 1/phaseDivisor of a row period.

@@ -192,7 +192,8 @@ func (h *host) runWriters(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for first := 0; first < len(h.devices); first += groupSize {
 		w := &writer{
-			host: h, firstIndex: first, devices: h.devices[first:][:groupSize], sessions: h.sessions[first:][:groupSize],
+			host: h, firstIndex: first,
+			devices: h.devices[first:][:groupSize], sessions: h.sessions[first:][:groupSize],
 		}
 		group.Go(func() error { return w.run(ctx) })
 	}
