@@ -10,8 +10,8 @@ import (
 // The backfill rate is a share of the capacity.
 const (
 	minBackfillShare = 0.1
-	// minBackfillRate, in bytes per second, is that share of 4 Mbps. Shore can always apply it, so on a
-	// slower link its delay is no reason to leave capacity unused.
+	// minBackfillRate, in bytes per second, is that share of 4 Mbps. It delays the site's own frames
+	// little, so on a slower link that is no reason to leave capacity unused.
 	minBackfillRate = 50_000
 	// The share grows by backfillGrowth per backfillStep until shore first falls behind, and by
 	// backfillIncrement afterwards. backfillStep exceeds the round trip.
@@ -22,6 +22,9 @@ const (
 	// applyDelayLimit is the extra delay from receipt to application, in two consecutive
 	// acknowledgements, that means that shore is falling behind.
 	applyDelayLimit = 35 * time.Millisecond
+	// Other sites delay a busy twin's entries too, so that limit is at least usualExcessFactor times the mean extra
+	// delay of about usualExcessCount acknowledgements without backfill. Shore's link.LoadLevel limits the sum.
+	usualExcessFactor, usualExcessCount = 4, 32
 	// backfillIdleTimeout starts the next backfill slowly again.
 	backfillIdleTimeout = 5 * time.Second
 )
@@ -36,6 +39,8 @@ type backfillLimiter struct {
 	hasBackedOff, wasDelayed        bool
 	minDelay                        capacity.WindowedMinimum
 	growTime, backoffTime, busyTime time.Duration
+	// usualExcess is the mean extra delay while backfill has its least share.
+	usualExcess time.Duration
 }
 
 // update refills the pacer. isBusy means that backfill is waiting.
@@ -64,7 +69,11 @@ func (l *backfillLimiter) getRate(capacity float64) float64 {
 
 // observeDelay takes the primary replica's apply delay.
 func (l *backfillLimiter) observeDelay(now, delay time.Duration, capacity float64) {
-	isDelayed := l.minDelay.GetExcess(now, delay) > applyDelayLimit
+	excess := l.minDelay.GetExcess(now, delay)
+	if l.share <= minBackfillShare {
+		l.usualExcess += (excess - l.usualExcess) / usualExcessCount
+	}
+	isDelayed := excess > max(applyDelayLimit, usualExcessFactor*l.usualExcess)
 	if isDelayed && l.wasDelayed {
 		l.growTime = now
 		if now-l.backoffTime >= backfillStep {
