@@ -155,5 +155,8 @@ func (c *Config) validate() (*schema.Schema, error) {
 		problems = append(problems, err)
 	}
 	validated, err := schema.New(channels)
-	return validated, errors.Join(append(problems, err)...)
+	if err = errors.Join(append(problems, err)...); err != nil {
+		return nil, err
+	}
+	return shareSchema(validated), nil
 }
