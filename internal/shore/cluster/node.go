@@ -123,6 +123,7 @@ func (n *Node) start(address string) (err error) {
 		NewStateMachine:    n.options.NewStateMachine,
 		SnapshotInterval:   n.options.SnapshotInterval,
 		RetainedEntryCount: n.options.RetainedEntryCount,
+		ProposesEarly:      true,
 	}
 	_, _ = rand.Read(options.Seed[:]) // never fails
 	n.core, err = core.New(options, n.disk, clock.Now(), n.options.Clock.NowMs())

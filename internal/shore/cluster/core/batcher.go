@@ -1,6 +1,9 @@
 package core
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 type queuedCommand struct {
 	mark
@@ -17,6 +20,8 @@ type batcher struct {
 	// repeats holds the marks of origins that resent commands which the log already has.
 	repeats []mark
 	idle    idleSchedule
+	// nextEarlyAt is the monotonic time before which proposeEarly does nothing.
+	nextEarlyAt time.Duration
 }
 
 // reset follows each change of the leader or the term.
@@ -79,6 +84,17 @@ func (b *batcher) proposeEntries() {
 		b.queuedBytes -= size
 		b.repeats = nil
 		b.scheduleIdleEntry(len(data.commands) > 0)
+	}
+}
+
+// proposeEarly spares commands the wait for the tick while the site has no entry in progress. A node with many
+// replicas keeps that wait, so that its sites share messages and fsyncs. See journal/decisions/high-lag.md.
+func (b *batcher) proposeEarly() {
+	r, n := b.replica, b.replica.node
+	if n.options.ProposesEarly && len(b.queue) > 0 && len(n.replicas) <= maxEarlyReplicaCount &&
+		n.now >= b.nextEarlyAt && r.raft.isLeader() && r.applier.index == r.log.Last.Index {
+		b.nextEarlyAt = n.now + minEarlyInterval
+		b.proposeEntries()
 	}
 }
 

@@ -57,6 +57,9 @@ const (
 	maxInflightBytes    = 4 << 20
 	maxInflightMessages = 512
 	maxUncommittedBytes = 32 << 20
+	// A node with at most maxEarlyReplicaCount replicas makes an entry between its ticks, once per minEarlyInterval.
+	maxEarlyReplicaCount = 4
+	minEarlyInterval     = TickInterval / 2
 )
 
 // Entries without commands.

@@ -163,6 +163,7 @@ func (r *replica) flush() {
 	r.snapshots.finishIfVerified()
 	r.raft.processOutput()
 	r.proposer.forwardCommands()
+	r.batcher.proposeEarly()
 	r.reads.requestReadIndex()
 	r.raft.processOutput()
 }

@@ -115,6 +115,9 @@ type Options struct {
 	ApplyVersion uint64
 	// Capabilities holds those of the node's build.
 	Capabilities capability.Registry
+	// ProposesEarly lets a node with few replicas make entries between its ticks, which takes about 4 ms off a
+	// command's latency. Set it where time is real; see journal/decisions/high-lag.md.
+	ProposesEarly bool
 }
 
 // Message is an envelope for a peer. The network may lose, repeat or reorder it.
