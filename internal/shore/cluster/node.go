@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,9 @@ const drainTimeout = 2 * time.Second
 // maxTickDelay is the time without a tick after which any call on the node ticks. On a busy node, a Go timer
 // can be late for a whole garbage collection, and a leader makes entries only when it ticks.
 const maxTickDelay = core.TickInterval * 3 / 2
+
+// minEarlyCoreCount is the least for core.Options.ProposesEarly, whose extra entries cost a busy site 0.02 cores.
+const minEarlyCoreCount = 4
 
 var errClosed = errors.New("the node is shutting down")
 
@@ -123,7 +127,7 @@ func (n *Node) start(address string) (err error) {
 		NewStateMachine:    n.options.NewStateMachine,
 		SnapshotInterval:   n.options.SnapshotInterval,
 		RetainedEntryCount: n.options.RetainedEntryCount,
-		ProposesEarly:      true,
+		ProposesEarly:      runtime.GOMAXPROCS(0) >= minEarlyCoreCount,
 	}
 	_, _ = rand.Read(options.Seed[:]) // never fails
 	n.core, err = core.New(options, n.disk, clock.Now(), n.options.Clock.NowMs())
