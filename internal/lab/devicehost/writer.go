@@ -89,9 +89,15 @@ func (w *writer) followSchedule(now time.Time) error {
 // writeDueRows returns when the next row is due, or wakeTime if that is earlier.
 func (w *writer) writeDueRows(now, wakeTime time.Time) (time.Time, error) {
 	for index := range w.devices {
+		if hosted := &w.devices[index]; w.isDue(now, hosted) {
+			w.makeNextWrite(hosted)
+		}
+	}
+	// The next rows are generated last, or each device would write late by that work for all earlier ones.
+	for index := range w.devices {
 		hosted := &w.devices[index]
-		if hosted.isWriting() && w.getDueMs(hosted) <= now.UnixMilli() {
-			if err := w.makeNextWrite(hosted); err != nil {
+		if w.isDue(now, hosted) && !hosted.isRefusing {
+			if err := hosted.readWrite(); err != nil {
 				return wakeTime, err
 			}
 		}
@@ -109,14 +115,14 @@ func (d *hostedDevice) isWriting() bool { return d.session.IsStarted && !d.sessi
 
 func (w *writer) getDueMs(hosted *hostedDevice) int64 { return w.startMs + hosted.next.DueMs }
 
-func (w *writer) makeNextWrite(hosted *hostedDevice) error {
+func (w *writer) isDue(now time.Time, hosted *hostedDevice) bool {
+	return hosted.isWriting() && w.getDueMs(hosted) <= now.UnixMilli()
+}
+
+func (w *writer) makeNextWrite(hosted *hostedDevice) {
 	skewMs := w.host.workload.Scenario.SourceSkewS.Duration().Milliseconds()
 	hosted.session.MaxLateMs = max(hosted.session.MaxLateMs, time.Now().UnixMilli()-w.getDueMs(hosted))
 	hosted.isRefusing = !hosted.writeRows(w.startMs + skewMs)
-	if hosted.isRefusing {
-		return nil
-	}
-	return hosted.readWrite()
 }
 
 // writeRows adds offsetMs to the times of d.next, and reports whether the device took it.
