@@ -117,6 +117,7 @@ func (g *Gateway) readMessages(id ConnectionID, item *connection) error {
 				g.core.HandleMessage(clock.Now(), id, message)
 			}
 		}
+		g.scheduleBurst()
 		g.mutex.Unlock()
 		if err != nil {
 			return err

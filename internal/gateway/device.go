@@ -137,6 +137,9 @@ func (d *device) handleFrame(now time.Duration, frame *lan.Frame) error {
 	case frame.Class < schema.PriorityCount:
 		d.lanes[frame.Class].handle = item.flow.GetHandle()
 		d.lanes[frame.Class].handleFrame(now, len(frame.Payload))
+		if frame.Class == lan.ClassHigh {
+			d.core.burst.recordFrame(now)
+		}
 	case frame.Class == lan.ClassBackfill:
 		d.backfill.usedBytes += uint64(len(frame.Payload))
 		if item.channelCount == 0 {

@@ -58,6 +58,9 @@ type Gateway struct {
 	placement  *dtls.Placement
 	search     siteSearch
 	isIsolated bool
+	// burstTimer fires at the end of the Core's burst, while isBurstScheduled.
+	burstTimer       *time.Timer
+	isBurstScheduled bool
 }
 
 // Start listens for devices and connects to the replicas in the background.
@@ -70,7 +73,7 @@ func Start(options Options) (*Gateway, error) {
 		credential: options.Credential, logger: options.Logger, listener: listener,
 		connections: map[ConnectionID]*connection{}, flushQueue: make(chan *outbox, maxConnectionCount),
 	}
-	g.deliveries = config.NewDeliveries()
+	g.deliveries, g.burstTimer = config.NewDeliveries(), time.NewTimer(0)
 	g.handshakes.Limit = cmp.Or(options.connectionLimit, maxConnectionCount)
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	senderOptions := send.SenderOptions{LagLimits: options.Config.LagLimits.Resolve()}
@@ -155,7 +158,21 @@ func (g *Gateway) runTimer() {
 			g.core.Tick(clock.Now())
 			g.searchSite(clock.Now())
 			g.mutex.Unlock()
+		case <-g.burstTimer.C:
+			g.mutex.Lock()
+			g.isBurstScheduled = false
+			g.core.SendBurst(clock.Now())
+			g.scheduleBurst()
+			g.mutex.Unlock()
 		}
+	}
+}
+
+// scheduleBurst starts burstTimer if the Core has a burst. It requires the mutex.
+func (g *Gateway) scheduleBurst() {
+	if endTime, hasBurst := g.core.GetBurstEnd(); hasBurst && !g.isBurstScheduled {
+		g.isBurstScheduled = true
+		g.burstTimer.Reset(endTime - clock.Now())
 	}
 }
 

@@ -164,6 +164,17 @@ func (s *Sender) Poll(now time.Duration, transmit Transmit) {
 	}
 }
 
+// FlushHigh is an extra Poll in which High's messages do not wait for Policy.BatchDelay. It does nothing without any.
+func (s *Sender) FlushHigh(now time.Duration, transmit Transmit) {
+	if !s.session.queues[link.High].canFormBlock() {
+		return
+	}
+	batchDelay := s.policy.BatchDelay
+	s.policy.BatchDelay = 0
+	s.Poll(now, transmit)
+	s.policy.BatchDelay = batchDelay
+}
+
 // SetLagLimits replaces SenderOptions.LagLimits.
 func (s *Sender) SetLagLimits(limits schema.LagLimits) { s.options.LagLimits = limits }
 
