@@ -80,8 +80,8 @@ func newComputedOutputs(program *expression.Program, channels []schema.Channel) 
 			Output: output, staleAfter: channels[output.Channel].StaleAfter(limits),
 			deadline: Never, sources: make([]sampleQueue, len(output.Sources)),
 		}
-		o.maxWait = min(o.staleAfter/2, maxInputWait)
-		o.wait = o.maxWait
+		o.minStaleAfter = o.staleAfter
+		o.wait = o.getMaxWait()
 		for _, index := range output.Inputs {
 			channel := &channels[index]
 			o.inputs = append(o.inputs, computedInput{
@@ -97,7 +97,7 @@ func newComputedOutputs(program *expression.Program, channels []schema.Channel) 
 	}
 	for position := range slices.Backward(program.Outputs) {
 		for _, source := range outputs[position].Sources {
-			outputs[source].maxWait = min(outputs[source].maxWait, outputs[position].maxWait)
+			outputs[source].minStaleAfter = min(outputs[source].minStaleAfter, outputs[position].minStaleAfter)
 		}
 	}
 	return outputs

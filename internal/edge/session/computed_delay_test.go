@@ -119,3 +119,26 @@ func TestRestingInputMakesNoHighResultStale(t *testing.T) {
 		}
 	}
 }
+
+// a has 1 Hz, and b a sample in every fifth scan. The next result replaces one that is 1 s old, so it has no slack.
+func TestHighResultOfOneHertzAwaitsNoSlowerInput(t *testing.T) {
+	for _, interval := range []time.Duration{0, time.Minute} {
+		h := newComputingHarness(t, "a - b", "c0 + 1", "a - b")
+		channels := slices.Clone(h.sender.spool.Schema().Channels)
+		channels[1].Priority, channels[1].Interval = schema.Normal, interval
+		channels[3].Priority, channels[4].Priority = schema.High, schema.High
+		h.start(channels)
+		for scan := range int64(20) {
+			h.now += time.Second
+			h.sender.Poll(h.now)
+			timeMs := 1000 * (scan + 1)
+			samples := []inputSample{{timeMs: timeMs}, {timeMs: timeMs, channel: 1}}
+			h.check(h.writeScan(samples[:2-min(scan%5, 1)]...))
+			for channel := 3; channel <= 4 && scan >= 5; channel++ {
+				latest := h.sender.getLatest(channel)
+				expect.Equal(t, "the time of the latest result", latest.timeMs-epochMs, timeMs)
+				expect.Equal(t, "whether it has a number", latest.quality.IsGood(), true)
+			}
+		}
+	}
+}

@@ -14,6 +14,8 @@ const (
 	// splitScanTimeout is the shortest wait for an input that is not settled, and maxInputWait the longest, unless the
 	// input is in lockstep or late, or the scan is stale already.
 	splitScanTimeout, maxInputWait = 250 * time.Millisecond, 2 * time.Second
+	// transitTime is the part of a result's stale limit that a wait leaves to the link, its batching and the commit.
+	transitTime = time.Second
 	// maxScanSpreadMs limits the difference between two timestamps of one scan, unless one write has both.
 	maxScanSpreadMs = 250
 	// maxSpacingRatio is the multiple of the last spacing beyond which a source has skipped more than one scan.
@@ -31,14 +33,18 @@ type computedOutput struct {
 	sourceInputs [][]int
 	// readers holds the element of each other output's sources that takes the results.
 	readers []*sampleQueue
-	// maxWait limits wait for the sake of the readers too. wait is the regular one of the latest scan.
-	staleAfter, maxWait, wait time.Duration
+	// minStaleAfter is the least staleAfter of the output and its readers. wait is the regular one of the latest scan,
+	// and slack the time after its arrival at which the previous result has only transitTime left.
+	staleAfter, minStaleAfter, wait, slack time.Duration
 	// pendingCount counts the pending samples of inputs. writeNumber is that of the next one.
 	pendingCount int
 	writeNumber  uint64
 	// newestMs is the time of the newest sample so far, which arrived at newestAt.
 	newestMs int64
 	newestAt time.Duration
+	// newestWriteNumber is that sample's writeNumber. splitsScans means that two writes have had the same timestamp.
+	newestWriteNumber uint64
+	splitsScans       bool
 	// decidedMs is the time of the newest sample with which the result is true without any awaited input.
 	decidedMs int64
 	// last describes the latest scan, with the time of its newest input, and scanSpacingMs is the time before that.
@@ -72,7 +78,9 @@ func (o *computedOutput) addSample(position int, sample queuedSample) {
 		input.spacingMs = sample.spacingMs
 	}
 	if sample.TimeMs > o.newestMs {
-		o.newestMs, o.newestAt = sample.TimeMs, sample.arrivedAt
+		o.newestMs, o.newestAt, o.newestWriteNumber = sample.TimeMs, sample.arrivedAt, o.writeNumber
+	} else if sample.TimeMs == o.newestMs && o.writeNumber != o.newestWriteNumber && !sample.isRestored {
+		o.splitsScans = true
 	}
 	latenessMs := o.newestMs - sample.TimeMs + (sample.arrivedAt - o.newestAt).Milliseconds()
 	// The first sample of a slow channel is usually old.
@@ -168,22 +176,27 @@ func (o *computedOutput) isInScan(input *computedInput, first *queuedSample) boo
 			next.isRegular && first.isRegular && distanceMs < min(next.spacingMs, first.spacingMs)/2)
 }
 
-// findWait returns half the time from the arrival of scan until the previous result is stale. A backlog, whose result
-// is stale in any case, waits longer.
-func (o *computedOutput) findWait(scan *inputScan) time.Duration {
+// findWait returns half the time from the arrival of scan until the previous result is stale, and the slack. A backlog,
+// whose result is stale in any case, waits longer.
+func (o *computedOutput) findWait(scan *inputScan) (wait, slack time.Duration) {
 	ageMs := scan.first.delayMs
 	if ageMs >= o.staleAfter.Milliseconds() {
-		return min(o.staleAfter, schema.DefaultLagLimits()[schema.Low])
+		wait = min(o.staleAfter, schema.DefaultLagLimits()[schema.Low])
+		return wait, wait
 	} else if o.last.TimeMs != 0 {
 		ageMs += min(max(scan.first.TimeMs-o.last.TimeMs, 0), o.staleAfter.Milliseconds())
 	}
-	return max(min((o.staleAfter-time.Duration(ageMs)*time.Millisecond)/2, o.maxWait), splitScanTimeout)
+	age := time.Duration(ageMs) * time.Millisecond
+	return max(min((o.staleAfter-age)/2, o.getMaxWait()), splitScanTimeout), max(o.minStaleAfter-transitTime-age, 0)
 }
+
+func (o *computedOutput) getMaxWait() time.Duration { return min(o.minStaleAfter/2, maxInputWait) }
 
 // findDeadline returns until when scan waits for input, or 0.
 func (o *computedOutput) findDeadline(input *computedInput, scan *inputScan) time.Duration {
 	arrivedAt := scan.first.arrivedAt
 	lateDeadline := min(input.lateUntil, arrivedAt+input.timeout)
+	wait := o.wait
 	switch {
 	case input.isOrderedWith(scan) && scan.first.source == orderedTime && len(input.pending) == 0 &&
 		input.isExpectedAt(scan.timeMs) && input.current.TimeMs < scan.timeMs && scan.nextMs == math.MaxInt64:
@@ -196,9 +209,12 @@ func (o *computedOutput) findDeadline(input *computedInput, scan *inputScan) tim
 		return arrivedAt + input.timeout
 	case input.current.Quality != schema.Absent &&
 		input.current.TimeMs+input.intervalMs > scan.timeMs+o.wait.Milliseconds(): // No sample need come in time.
-		return max(arrivedAt+splitScanTimeout, lateDeadline)
+		wait = splitScanTimeout
 	}
-	return max(arrivedAt+o.wait, lateDeadline)
+	if o.splitsScans || input.isExpectedAt(scan.timeMs) {
+		return max(arrivedAt+max(min(wait, o.slack), splitScanTimeout), lateDeadline)
+	}
+	return max(arrivedAt+min(wait, o.slack), lateDeadline)
 }
 
 // mustWait reports whether scan needs a sample that may still come after now, and sets o.deadline if so. It uses view.
@@ -207,7 +223,7 @@ func (o *computedOutput) mustWait(now time.Duration, scan *inputScan, view *samp
 		return false
 	}
 	if o.late == nil {
-		o.wait = o.findWait(scan)
+		o.wait, o.slack = o.findWait(scan)
 	}
 	var deadline time.Duration
 	var awaitsLateInput bool
