@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/edge/session"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -42,12 +43,13 @@ func (d *Device) SetTimesEstimated(isEstimated bool) {
 	d.sender.SetTimesEstimated(isEstimated)
 }
 
-// SetSampledInOrder states whether the sampled rows of all channels are written in order of time. Computed channels
-// then wait for no late input.
-func (d *Device) SetSampledInOrder(isInOrder bool) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.sender.SetSampledInOrder(isInOrder)
+func init() {
+	session.SetDeviceSampledInOrder = func(device any, isInOrder bool) {
+		d := device.(*Device)
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.sender.SetSampledInOrder(isInOrder)
+	}
 }
 
 func convertRowTime(origin time.Time, originMs, timeMs int64) time.Duration {

@@ -89,4 +89,7 @@ mistakes, all in chains or restarts, such as a reader that took its source's hel
 for `high` and 2 s for the others. The reproductions' `high` results had an age of up to 1.2 s. Such a result has a row of its own. The code
 did not shrink, because disputes and the recovery after a crash take what the guesses freed.
 
+Half the remaining time [left the link too little](../bugs/sources/sources-high-result-stale-beside-slow-input.md) at 1 Hz, so those waits
+now also end 1 s before the previous result is stale.
+
 **Limit.** Samples with different timestamps that count as one scan are taken as settled up to the scan's end.

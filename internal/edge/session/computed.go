@@ -28,7 +28,8 @@ type computedChannels struct {
 	// A writer's row has minWidth to maxWidth samples, so that it stays valid when computed channels at the end of
 	// the list come and go.
 	minWidth, maxWidth int
-	// repeated holds, by channel, the newest sample that was skipped because an earlier session has it.
+	// repeated holds, by channel, the newest sample that was skipped because an earlier session has it, or the
+	// result of such samples.
 	repeated []expression.Sample
 	// The other fields are reused.
 	view      sampleView
@@ -180,6 +181,26 @@ func (s *Sender) noteRepeatedInputs(now time.Duration, qualities []schema.Qualit
 			repeated.TimeMs, repeated.Quality, repeated.Value = s.row.TimeMs, quality, values[channel]
 		}
 	}
+	s.evaluateRepeatedInputs()
+}
+
+// evaluateRepeatedInputs gives the readers of an output whose inputs are all repeated its result. An earlier session
+// has stored that result, so it is not written.
+func (s *Sender) evaluateRepeatedInputs() {
+	repeated := sampleView(s.computed.repeated)
+	for position := range s.computed.outputs {
+		o := &s.computed.outputs[position]
+		if len(o.readers) == 0 || o.hasResult || o.HasWindows() || slices.ContainsFunc(o.Inputs, func(input int) bool {
+			return repeated[input].Quality == schema.Absent || repeated[input].TimeMs < s.getLatest(input).timeMs
+		}) {
+			continue
+		}
+		var timeMs int64
+		for _, input := range o.Inputs {
+			timeMs = max(timeMs, repeated[input].TimeMs)
+		}
+		repeated[o.Channel] = expression.Sample{TimeMs: timeMs, QualifiedValue: o.Evaluate(&repeated, timeMs)}
+	}
 }
 
 // inheritRepeated takes the repeated samples under the channel list previous that mean the same in next.
@@ -205,8 +226,10 @@ func (s *Sender) refreshQueue(q *sampleQueue) {
 		q.current.scanMs = latest.timeMs
 	}
 	q.current.Sample = expression.Sample{TimeMs: latest.timeMs, QualifiedValue: latest.getValue()}
-	if q.current.isRestored = false; repeated.TimeMs > latest.timeMs {
-		q.current.Sample, q.current.source = *repeated, callerTime
+	// The end of an earlier scope discards the value of latest, and keeps its time.
+	if q.current.isRestored = false; repeated.TimeMs > latest.timeMs ||
+		repeated.TimeMs == latest.timeMs && repeated.Quality != schema.Absent && latest.quality == schema.Absent {
+		q.current.Sample, q.current.scanMs, q.current.source = *repeated, repeated.TimeMs, callerTime
 	} else if latest.isCallerTime {
 		q.current.source = callerTime
 	}
@@ -338,6 +361,7 @@ func (c *computedChannels) evaluateScan(
 	if o.hasResult = true; result.Quality == schema.Held {
 		o.heldMs = result.TimeMs
 	}
+	c.repeated[o.Channel] = expression.Sample{}
 	c.results = append(c.results, computedResult{result, o.Channel, o.last.source == callerTime})
 	queued := queuedSample{Sample: result, source: o.last.source, scanMs: o.last.TimeMs}
 	for position := 0; position < len(o.inputs) && len(o.readers) > 0; position++ {
@@ -395,6 +419,10 @@ func (s *Sender) GetComputeDeadline() time.Duration {
 
 // SetSampledInOrder states whether WriteSampled gets the rows of all channels in order of time.
 func (s *Sender) SetSampledInOrder(isInOrder bool) { s.isSampledInOrder = isInOrder }
+
+// SetDeviceSampledInOrder calls SetSampledInOrder for a *device.Device. That package sets it, so that the built-in
+// sources reach the method and its public API does not.
+var SetDeviceSampledInOrder func(device any, isInOrder bool)
 
 // FlushComputed writes the results that wait for further inputs.
 func (s *Sender) FlushComputed(now time.Duration) { s.writeComputedRows(now, Never) }

@@ -25,12 +25,16 @@ func (s *Sender) restorePendingScans(now time.Duration) {
 	stored := s.spool.ReadLastSamples(channels)
 	for position := range c.outputs {
 		o := &c.outputs[position]
+		resultMs := s.GetNewestTimeMs(o.Channel)
+		// Any result that precedes those in stored, as under another channel list, can be held.
+		if o.heldMs = resultMs; len(stored[o.Channel]) > 0 {
+			o.heldMs = stored[o.Channel][0].TimeMs - 1
+		}
 		for _, result := range stored[o.Channel] {
 			if result.Quality == schema.Held {
 				o.heldMs = result.TimeMs
 			}
 		}
-		resultMs := s.GetNewestTimeMs(o.Channel)
 		if !slices.ContainsFunc(o.Inputs, func(input int) bool {
 			return len(stored[input]) > 0 && stored[input][len(stored[input])-1].TimeMs > resultMs
 		}) {

@@ -42,6 +42,7 @@ func (s *Sender) SetSchema(now time.Duration, next *schema.Schema) {
 	repeated := s.computed.repeated
 	s.setComputedChannels()
 	s.computed.inheritRepeated(repeated, previous, next)
+	s.evaluateRepeatedInputs()
 
 	c := &s.control
 	c.listSequence, c.needsRegister, c.modelState = unsentSequence, true, modelState{}

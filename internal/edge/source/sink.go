@@ -8,6 +8,7 @@ import (
 
 	"twinsync.example/twinsync/device"
 	"twinsync.example/twinsync/internal/edge/assembler"
+	"twinsync.example/twinsync/internal/edge/session"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -28,7 +29,7 @@ func openSink(setup *nodeSetup) (*deviceSink, error) {
 	if err != nil {
 		return nil, err
 	}
-	opened.SetSampledInOrder(setup.source.tags == nil)
+	session.SetDeviceSampledInOrder(opened, setup.source.tags == nil)
 	start := time.Now()
 	return &deviceSink{
 		Device: opened, setup: setup, start: start, startTimestamp: opened.GetTimestamp(start),
@@ -51,7 +52,7 @@ func (s *deviceSink) replaceSource(next *nodeSetup) error {
 		return err
 	}
 	s.setup = next
-	s.SetSampledInOrder(next.source.tags == nil)
+	session.SetDeviceSampledInOrder(s.Device, next.source.tags == nil)
 	s.SetSourceError(nil)
 	s.SetResolutionAdvice(0, 0)
 	return nil

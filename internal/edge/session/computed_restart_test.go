@@ -1,0 +1,47 @@
+package session
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+func TestLateChangeDisputesHeldResultsOfAnotherChannelList(t *testing.T) {
+	h := newComputingHarness(t, "a - b")
+	h.check(h.writeScan(inputSample{timeMs: 100, value: 9}, inputSample{timeMs: 100, channel: 1, value: 2}))
+	h.check(h.writeScan(inputSample{timeMs: 400, value: 9}, inputSample{timeMs: 700, value: 9}))
+	h.sender.FlushComputed(h.now)
+	h.check(h.sender.spool.PrepareSync(h.now).Run())
+	h.start(append(slices.Clone(h.sender.spool.Schema().Channels), schema.Channel{Name: "added", Expression: "a"}))
+	h.check(h.writeScan(inputSample{timeMs: 600, channel: 1, value: 5}))
+	expect.Equal(t, "whether c0 has a dispute", slices.Contains(h.listComputed(0), "701 dispute_mark from 600"), true)
+}
+
+func TestRepeatedSampleCountsThroughAnotherComputedChannel(t *testing.T) {
+	h := newComputingHarness(t, "a - c2", "b * 2", "c1 + 1")
+	retained := inputSample{timeMs: 100, channel: 1, value: 2}
+	h.check(h.writeScan(retained, inputSample{timeMs: 100, value: 5}))
+	h.start(h.sender.spool.Schema().Channels)
+	expect.Equal(t, "whether the row was repeated", errors.Is(h.writeScan(retained), ErrRepeated), true)
+	h.check(h.writeScan(inputSample{timeMs: 900, value: 9}))
+	h.sender.FlushComputed(h.now)
+	h.check(h.writeScan(inputSample{timeMs: 1000, value: 9}, inputSample{timeMs: 1000, channel: 1, value: 3}))
+	expect.Equal(t, "c0", h.listComputed(0), []string{"100 good 0", "900 held 4", "1000 good 2"})
+	expect.Equal(t, "c1", h.listComputed(1), []string{"100 good 4", "1000 good 6"})
+}
+
+func TestRepeatedSampleCountsAfterTheEndOfItsEarlierScope(t *testing.T) {
+	h := newComputingHarness(t, "a - b")
+	retained := inputSample{timeMs: 100, channel: 1, value: 2}
+	h.check(h.writeScan(retained, inputSample{timeMs: 100, value: 5}))
+	h.start(h.sender.spool.Schema().Channels)
+	// adoptEarlierSamples and discardSamplesBefore leave this.
+	*h.sender.getLatest(1) = latestSample{timeMs: epochMs + retained.timeMs}
+	expect.Equal(t, "whether the row was repeated", errors.Is(h.writeScan(retained), ErrRepeated), true)
+	h.check(h.writeScan(inputSample{timeMs: 900, value: 9}))
+	h.sender.FlushComputed(h.now)
+	expect.Equal(t, "c0", h.listComputed(0), []string{"100 good 3", "900 held 7"})
+}
