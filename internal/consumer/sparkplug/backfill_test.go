@@ -150,18 +150,20 @@ func TestDisputedSamplesAreSentAgainAsBad(t *testing.T) {
 				f.historical = nil
 			})
 
-			// The change that has caused the dispute reaches shore last.
-			change := schema.RowTable{
-				Width: 1, Times: []int64{originMs + test.changeMs}, Values: []schema.Value{4},
-				Qualities: []schema.Quality{schema.Good},
+			// The changes that have caused the dispute reach shore last.
+			for index, changeMs := range []int64{test.changeMs, 250} {
+				change := schema.RowTable{
+					Width: 1, Times: []int64{originMs + changeMs}, Values: []schema.Value{4},
+					Qualities: []schema.Quality{schema.Good},
+				}
+				frame := device.EncodeBackfill(uint32(11+index), schema.High, &change)
+				f.cluster.Commit(apitest.Site, twin.Input{Messages: []protocol.Message{frame}})
+				f.waitUntil("the late change", func() bool { return len(f.historical) > index })
+				f.withLock(func() {
+					expect.Equal(t, "the time of the change", f.historical[index].value.TimestampMs-originMs, changeMs)
+					expect.Equal(t, "the sample count", len(f.historical), index+1)
+				})
 			}
-			f.cluster.Commit(apitest.Site,
-				twin.Input{Messages: []protocol.Message{device.EncodeBackfill(11, schema.High, &change)}})
-			f.waitUntil("the late change", func() bool { return len(f.historical) > 0 })
-			f.withLock(func() {
-				expect.Equal(t, "the time of the change", f.historical[0].value.TimestampMs-originMs, test.changeMs)
-				expect.Equal(t, "the sample count", len(f.historical), 1)
-			})
 		})
 	}
 }

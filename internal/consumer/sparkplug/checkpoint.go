@@ -66,6 +66,7 @@ func (n *edgeNode) rewind() {
 		c.deliveredMs, c.missed = oldest.deliveredMs, slices.Clone(oldest.missed)
 		c.isIncomplete = c.seenMs != c.deliveredMs
 		c.resetCheckpoints(oldest)
+		c.rewindLateChanges()
 	})
 }
 

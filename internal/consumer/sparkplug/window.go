@@ -47,8 +47,8 @@ type window struct {
 type windowPart struct {
 	coverage *coverage
 	missed   []missedRange
-	// retriedHeldMs is the result of coverage.listRetriedHeldTimes.
-	retriedHeldMs []int64
+	// retried is the result of coverage.listRetriedLateChanges.
+	retried []lateChange
 	// hasPendingGap means that the device has yet to send some of the missed samples.
 	hasPendingGap bool
 }
@@ -82,7 +82,7 @@ func newWindow(d *device, lengthMs int64, excluded map[string]bool) *window {
 		fromMs = min(fromMs, c.missed[0].afterMs+1)
 	}
 	for _, c := range coverages {
-		part := &windowPart{coverage: c, retriedHeldMs: c.listRetriedHeldTimes()}
+		part := &windowPart{coverage: c, retried: c.listRetriedLateChanges()}
 		c.newDisputes = nil
 		for _, r := range c.missed {
 			if r.afterMs+1 < fromMs+lengthMs {
@@ -155,7 +155,7 @@ func (w *window) addSeries(series *client.Series) error {
 	}
 	for _, sample := range series.Samples {
 		if part.overlaps(sample.TimeMs, sample.TimeMs+1) &&
-			(!sample.IsHeld || !slices.Contains(part.retriedHeldMs, sample.TimeMs)) {
+			!slices.ContainsFunc(part.retried, func(l lateChange) bool { return l.hasSent(&sample) }) {
 			w.samples = append(w.samples, missedSample{sample, channel})
 		}
 	}
