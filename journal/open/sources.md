@@ -48,6 +48,12 @@ and two machines in the expected failure, and a code that goes from 0 to 7 is a 
 | Refuse an `id` that returns to an earlier value | Not built. The second machine's first reading is stored by then, and a counter that wraps stops the device. |
 | Refuse a code that was 0 at the upgrade | Not built. A turbine's own error code would blind it at its first trip. |
 
+## A table's id column
+
+It is ignored with a warning, so two machines that only it tells apart share a channel. Taking it for a machine
+[refused each export with a row number](../bugs/sources/sources-row-id-column-refuses-file.md). The first two rows of both are
+equal, `1` and `2`, so a rule that awaits a repeated `id` has stored the second machine's reading by then.
+
 ## Computed channels with a late input
 
 A result that was held, and then disputed, or that had no data because its input timed out, is not computed again. History has

@@ -30,6 +30,12 @@ func TestMachinesWithAnIntegerIDShareNoChannelOnAnUpgradedDevice(t *testing.T) {
 	expect.Failure(t, len(samples) == 1, "the channel of machine 1 has %v of machine 2", samples)
 }
 
+// The same column counts the rows of a database's export.
+func TestMachinesWithAnIDColumnShareNoChannel(t *testing.T) {
+	samples := listUnflaggedSamples(t, "time,id,speed\n1799323200,1,12\n1799323201,2,99", false)
+	expect.Failure(t, len(samples) == 1, "the channel of machine 1 has %v of machine 2", samples)
+}
+
 // The controller stops at 10 s. Its server goes on answering with the last value, status and timestamp.
 func TestOnlyMovingTagOfAStoppedControllerBecomesStale(t *testing.T) {
 	const stopMs, endMs = 10_000, 120_000

@@ -159,12 +159,10 @@ func (d *Decoder) listOrigins(r *rawRecord, s *scope) (origins []Origin) {
 	hasTurbine := false
 	for _, index := range r.listQualifiers(s) {
 		f, text := &r.fields[index], r.texts[index]
-		if f.info.qualifier != machineQualifier {
+		if f.info.qualifier != machineQualifier || r.header != nil && r.header.roles[index] == table.RoleIgnore {
 			continue
 		} else if r.header == nil {
 			origins = append(origins, Origin{f.name, "machine", text})
-			continue
-		} else if found := d.rules.exact[f.name]; found != nil && found.role == table.RoleIgnore {
 			continue
 		}
 		_, unit := splitUnit(f.name)

@@ -34,6 +34,9 @@ type header struct {
 	units map[int][]string
 	// ambiguities holds the repeated columns of which it is not known which values they describe.
 	ambiguities []columnAmbiguity
+	// roles holds each column's result of findColumnRole. hasFraction means that an error column has had a fraction.
+	roles       []table.Role
+	hasFraction []bool
 	// hasData and hasTime mean that a row has had values, and a time.
 	hasData, hasTime bool
 	// hasSplitTime means that the separator has split a row's timestamp; see joinTimeCells.
@@ -157,35 +160,24 @@ func (d *Decoder) newHeader(columns []string) (*header, error) {
 
 const encodingAdvice = "for Excel's default CSV, set encoding to windows-1252"
 
-// markPossibleRoles gives a qualifier to each unread column that may name a machine or mark a failed reading.
-func (d *Decoder) markPossibleRoles(h *header) {
-	for _, index := range h.unbound {
-		f := &h.fields[index]
-		info, found := *f.info, d.rules.exact[f.name]
-		switch {
-		case info.qualifier != noQualifier || h.isLong() && (index == h.tag.id || index == h.tag.value):
-			continue
-		case faultKey.MatchString(f.name) || successKey.MatchString(f.name) ||
-			found != nil && found.role == table.RoleFault:
-			info.qualifier = errorColumn
-		case strings.EqualFold(f.name, "id") && !h.isLong() && !d.ignoresPossibleRoles && !d.isTrace:
-			info.qualifier = machineQualifier
-		default:
-			continue
-		}
-		f.info = &info
-	}
-}
-
 // assignOtherColumns gives each binding its quality and time columns.
 func (d *Decoder) assignOtherColumns(h *header, columnByChannel map[int]int) {
 	isBound := map[int]bool{}
 	for _, column := range columnByChannel {
 		isBound[column] = true
 	}
+	h.roles, h.hasFraction = make([]table.Role, len(h.fields)), make([]bool, len(h.fields))
 	ownColumns, isSeen := map[int][]int{}, map[string]bool{}
 	for index := range h.fields {
 		f := &h.fields[index]
+		role, subject := d.rules.findColumnRole(f.name)
+		if h.roles[index] = role; role == table.RoleFault && subject != "" && !isBound[index] {
+			if found := d.addresses.findChannel(subject); found.channel >= 0 {
+				f.info, ownColumns[found.channel] = asErrorColumn(f.info), append(ownColumns[found.channel], index)
+				continue
+			}
+			h.roles[index] = "" // It describes a value that is not read.
+		}
 		if parts := tagColumn.FindStringSubmatch(f.name); parts != nil && !isBound[index] {
 			if found := d.addresses.findChannel(parts[1]); found.channel >= 0 {
 				f.info, ownColumns[found.channel] = d.describeName(parts[2]), append(ownColumns[found.channel], index)
@@ -205,7 +197,7 @@ func (d *Decoder) assignOtherColumns(h *header, columnByChannel map[int]int) {
 		}
 	}
 	h.tag = findTagFields(h.fields, h.unbound, false)
-	d.markPossibleRoles(h)
+	d.markErrorColumns(h)
 	if len(h.bindings) == 0 {
 		return
 	}

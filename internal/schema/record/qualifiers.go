@@ -127,36 +127,11 @@ func (d *Decoder) applyQualifiers(r *rawRecord, b binding, indexes []int, readin
 			continue
 		}
 		r.markUsed(index)
-		if isInvalid && d.format.QualityField == "" {
+		if isInvalid && (d.format.QualityField == "" || r.header != nil && r.header.roles[index] == table.RoleFault) {
 			reading = NewFault(fmt.Errorf("the source reports %.40q in the field %.80q", text, r.fields[index].name))
 		}
 	}
 	return reading, nil
-}
-
-// checkErrorColumn reports whether the mapping makes the column at index a fault. Without a role there, a cell that may
-// mark a failed reading is an error.
-func (d *Decoder) checkErrorColumn(r *rawRecord, index int) (isFault bool, _ error) {
-	f, text := &r.fields[index], r.texts[index]
-	if found := d.rules.exact[f.name]; r.header == nil || found != nil && found.role != table.RoleFault {
-		return false, nil
-	} else if found != nil {
-		return isFaultSet(text), nil
-	}
-	isSet := isBadOPCUACode(text)
-	if successKey.MatchString(f.name) {
-		isSet, _ = parseFlag(validFlag, text)
-	} else if f.info.qualifier == errorColumn {
-		isSet = isFaultSet(text) && !strings.ContainsAny(text, ".,") // A fraction is a measurement.
-	}
-	if !isSet || d.ignoresPossibleRoles || d.isTrace || d.format.QualityField != "" {
-		return false, nil
-	} else if successKey.MatchString(f.name) {
-		return false, fmt.Errorf("%.40q may mark a failed reading; name the column in quality_field, or list it in "+
-			"mapping.ignore", text)
-	}
-	return false, fmt.Errorf("%.40q may mark a failed reading; list the column in mapping.fault if it does, and "+
-		"otherwise in mapping.ignore", text)
 }
 
 // isBadStatus reads the text of a statusText or a statusCode.

@@ -27,6 +27,8 @@ var (
 	badQuality  = regexp.MustCompile(
 		`(?i)^(bad.*|uncertain.*|(config.*)?error.*|fault.*|fail.*|.*failure|false|invalid|questionable|suspect|` +
 			`stale|schlecht|not.?connected|out.?of.?service|last.?(known|usable).*|(good.?)?no.?data)$`)
+	noFault = regexp.MustCompile(
+		`(?i)^((no|keine?).?(err(or)?|fault|fail(ure)?|fehler|störung)s?|success|normal|okay|ok|nan)\.?$`)
 )
 
 // isBadOPCUACode reports whether text is a 32-bit status, signed or unsigned, with the severity Uncertain or Bad.
@@ -72,9 +74,18 @@ func (d *Decoder) parseDeclaredQuality(r *rawRecord, index int, address string) 
 
 // isFaultSet reads a field with the role fault.
 func isFaultSet(text string) bool {
+	if code, isNumber := parseFaultCode(text); isNumber && !math.IsNaN(code) {
+		return code != 0
+	}
 	isSet, isFlag := parseFlag(invalidFlag, text)
-	isEmpty := text == "" || commonWords[strings.ToLower(text)].Quality == schema.NoData
+	isEmpty := text == "" || noFault.MatchString(text) || commonWords[strings.ToLower(text)].Quality == schema.NoData
 	return isSet || !isFlag && !isEmpty && (!goodQuality.MatchString(text) || badQuality.MatchString(text))
+}
+
+// parseFaultCode takes a decimal point or comma.
+func parseFaultCode(text string) (code float64, isNumber bool) {
+	number, err := table.ParsePlainNumber(strings.Replace(text, ",", ".", 1))
+	return number.Float(), err == nil
 }
 
 // errUndecidedZero lasts until qualityFormat.assumesOPCUA.

@@ -6,11 +6,11 @@
 
 **Cause:** Only a JSON object's `err` and `id` had the roles that their names suggest.
 
-**Fix:** On a new device each needs a role in the mapping once it is not 0, or for `id` once it changes. `mapping.fault`
+**Fix:** On a new device each needs a role in the mapping once it is not 0. `mapping.fault`
 applies to columns too.
 
-**Test:** `TestFailedReadingWithAnIntegerStatusOrErrorCodeIsNotGood`, `TestMachinesWithAnIntegerIDShareNoChannel`,
+**Test:** `TestFailedReadingWithAnIntegerStatusOrErrorCodeIsNotGood`, 
 `TestMappingGivesAColumnItsRole`.
 
-**Cost:** A table whose `id` counts rows is refused until the mapping ignores it. An upgraded device
+**Cost:** The rule for a table's `id` [was undone](sources-row-id-column-refuses-file.md). An upgraded device
 [keeps the former rules](../../open/sources.md#unread-fields-on-an-upgraded-device).
