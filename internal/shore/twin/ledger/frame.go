@@ -53,7 +53,9 @@ func (f *Frame) findTime(column int, isLast bool) int64 {
 	return 0
 }
 
-func (f *Frame) isAccepted(row int) bool {
+func (f *Frame) isAccepted(row int) bool { return len(f.Tags) == 0 || f.isTagAccepted(row) }
+
+func (f *Frame) isTagAccepted(row int) bool {
 	index, found := slices.BinarySearchFunc(f.Tags, uint64(row), func(tag protocol.RowTag, row uint64) int {
 		return cmp.Compare(tag.Row, row)
 	})
@@ -154,8 +156,7 @@ func (l *lane) narrowLimits(frame *Frame, first, end int, oldestMs int64) {
 		if first <= index && index < end || !frame.hasColumns(m.list) || m.limits.endsBy(oldestMs) && index < first {
 			continue
 		}
-		m.limits = newLimits(frame.Rows.Width, func(column int) interval {
-			limit := m.limits.get(column)
+		m.limits = m.limits.mapColumns(frame.Rows.Width, func(column int, limit interval) interval {
 			if index < first {
 				limit.beforeMs = min(limit.beforeMs, cmp.Or(frame.findTime(column, false), limit.beforeMs))
 			} else {
@@ -196,8 +197,8 @@ func (l *lane) addLiveFrame(frame *Frame, first, end int, newestMs int64) {
 		}
 		m.hasLastRow = m.End == lastEnd && parameters.Omissions.IsStated
 		m.hasOmissions = len(parameters.Omissions.Channels) > 0
-		m.limits = newLimits(frame.Rows.Width, func(column int) interval {
-			limit, lastMs := m.limits.get(column), frame.findTime(column, true)
+		m.limits = m.limits.mapColumns(frame.Rows.Width, func(column int, limit interval) interval {
+			lastMs := frame.findTime(column, true)
 			if !parameters.Omissions.MayInclude(column) &&
 				(lastMs == 0 || m.hasAcceptedSamples || isOwn && mayCount && frame.hasEveryRow(column)) {
 				limit.beforeMs = min(limit.beforeMs, sent.get(column).afterMs)
@@ -226,8 +227,9 @@ func (r *run) sharesList(earlier, later *missingRows) bool {
 // joinMissing joins the element of l.missing at index and the next.
 func (l *lane) joinMissing(index int) {
 	earlier, later := &l.missing[index], &l.missing[index+1]
-	later.limits = newLimits(max(earlier.limits.getWidth(), later.limits.getWidth()), func(column int) interval {
-		return earlier.limits.get(column).join(later.limits.get(column))
+	width := max(earlier.limits.getWidth(), later.limits.getWidth())
+	later.limits = later.limits.mapColumns(width, func(column int, limit interval) interval {
+		return earlier.limits.get(column).join(limit)
 	})
 	if min(earlier.frameMs, later.frameMs) == 0 {
 		later.frameMs = 0

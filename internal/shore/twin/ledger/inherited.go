@@ -33,7 +33,7 @@ type InheritedRows struct {
 func (i *InheritedRows) convert() missingRows {
 	return missingRows{
 		Range: i.Rows, list: i.List, frameMs: i.FrameMs,
-		limits: newLimits(len(i.AfterMs), func(column int) interval {
+		limits: limits(nil).mapColumns(len(i.AfterMs), func(column int, _ interval) interval {
 			return interval{i.AfterMs[column], cmp.Or(i.BeforeMs[column], unlimited.beforeMs)}
 		}),
 	}

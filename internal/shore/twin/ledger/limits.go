@@ -34,15 +34,29 @@ type columnLimit struct {
 	interval
 }
 
-func newLimits(width int, getInterval func(column int) interval) (result limits) {
+// mapColumns returns limits of width columns, each with the result of getInterval for its interval in l.
+func (l limits) mapColumns(width int, getInterval func(column int, limit interval) interval) limits {
+	result := make(limits, 0, max(len(l), 1))
 	for column := range width {
-		if next, last := getInterval(column), len(result)-1; last >= 0 && result[last].interval == next {
-			result[last].end++
-		} else {
-			result = append(result, columnLimit{column + 1, next})
+		for len(l) > 0 && l[0].end <= column {
+			l = l[1:]
 		}
+		limit := unlimited
+		if len(l) > 0 {
+			limit = l[0].interval
+		}
+		result = result.extend(column+1, getInterval(column, limit))
 	}
 	return result
+}
+
+// extend gives next to the columns from l's width up to end.
+func (l limits) extend(end int, next interval) limits {
+	if last := len(l) - 1; last >= 0 && l[last].interval == next {
+		l[last].end = end
+		return l
+	}
+	return append(l, columnLimit{end, next})
 }
 
 func (l limits) get(column int) interval {
