@@ -15,8 +15,9 @@ type descriptionEnd struct {
 
 // hasOpenDescription reports whether a former description of p's rule has no descriptionEnd.
 func (p *point) hasOpenDescription() bool {
-	former, ends := p.rule.formerDescriptions, p.descriptionEnds
-	return len(former) > 0 && (len(ends) == 0 || ends[len(ends)-1].writtenMs <= former[len(former)-1].untilMs)
+	former := p.rule.formerDescriptions
+	return len(former) > 0 && (len(p.descriptionEnds) == 0 ||
+		p.descriptionEnds[len(p.descriptionEnds)-1].writtenMs <= former[len(former)-1].untilMs)
 }
 
 // endDescriptions follows the news that the rows from end on were written after cluster time writtenMs.

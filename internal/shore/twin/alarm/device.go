@@ -89,11 +89,11 @@ func (d *Device) AddFrame(frame *Frame) {
 		if frame.IsLive && frame.Parameters.Shed {
 			p.staleAtMs = min(p.staleAtMs, frame.TimeMs)
 		}
-		if len(p.formerRules) > 0 || p.hasOpenDescription() {
-			// A frame without rows has the ledger's end as its position, which can precede the device's backlog.
-			if frame.IsLive && hasRows {
-				p.locateEdits(frame)
-			}
+		// A frame without rows has the ledger's end as its position, which can precede the device's backlog.
+		if frame.IsLive && hasRows && (p.hasOpenRevision() || p.hasOpenDescription()) {
+			p.locateEdits(frame)
+		}
+		if len(p.formerRules) > 0 {
 			d.releaseFormerRules(p)
 		}
 	}

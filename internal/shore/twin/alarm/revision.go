@@ -33,6 +33,16 @@ type formerRule struct {
 
 func (f *formerRule) hasEnd() bool { return f.end != position.Position{} }
 
+// hasOpenRevision reports whether a former revision of p's rule has no end.
+func (p *point) hasOpenRevision() bool {
+	for index := range p.formerRules {
+		if !p.formerRules[index].hasEnd() {
+			return true
+		}
+	}
+	return false
+}
+
 // endRevision starts the point's next revision after cluster time editMs. former was the rule until then.
 func (e *evaluation) endRevision(former *rule, editMs int64) {
 	e.revision, e.editedRun, e.contradictedMs = e.revision+1, nil, 0
