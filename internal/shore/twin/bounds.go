@@ -106,7 +106,11 @@ func (l *lane) announceParameters(update *LaneUpdate, previousNewestMs, nowMs in
 	if l.Shed && !parameters.Shed {
 		announcer.addDecision(Resume, l.Level, nil)
 	}
-	announcer.changeLeases()
+	if hasSameLeases {
+		l.overrides = parameters.Overrides
+	} else {
+		announcer.changeLeases()
+	}
 	if parameters.Decimated != l.Decimated {
 		announcer.changeDecimation()
 	}
