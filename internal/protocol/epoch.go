@@ -2,7 +2,7 @@ package protocol
 
 import (
 	"encoding/binary"
-	"fmt"
+	"encoding/hex"
 
 	"twinsync.example/twinsync/internal/base/wire"
 )
@@ -20,7 +20,7 @@ func (e Epoch) String() string {
 	if e == 0 {
 		return ""
 	}
-	return fmt.Sprintf("%016x", uint64(e))
+	return hex.EncodeToString(binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(e)))
 }
 
 // Checkpoint states that each row of the sender's spool below EndIndex is saved at nominal bounds,

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 
 	"connectrpc.com/connect"
@@ -30,6 +31,9 @@ func (s *Server) checkSpanningPatterns(
 	}
 	var unmatched []pattern.Pattern
 	for _, text := range texts {
+		if !strings.Contains(text, "*") {
+			continue // It names one stream.
+		}
 		p, err := pattern.Parse(text)
 		if err != nil {
 			continue // findTargets has reported it.

@@ -1,6 +1,7 @@
 package live
 
 import (
+	"cmp"
 	"slices"
 
 	"twinsync.example/twinsync/internal/schema/pattern"
@@ -54,7 +55,7 @@ type selected struct {
 func (s *Site) viewMembers(
 	t *selection.Target, read func(*twin.View, selected),
 ) error {
-	if len(t.Patterns) == 1 && s.viewStream(t.Patterns[0], read) {
+	if len(t.Patterns) <= maxNamedStreamCount && t.IsLiteral() && s.viewStreams(t.Patterns, read) {
 		return nil
 	}
 	selector := selection.NewSelector(t.Patterns)
@@ -80,24 +81,20 @@ func (s *Site) viewMembers(
 	return nil
 }
 
-// viewStream is viewMembers for a point read. It reports false, and does nothing, unless p is the name of an existing
-// stream.
-func (s *Site) viewStream(
-	p pattern.Pattern, read func(*twin.View, selected),
-) (exists bool) {
-	if !p.Device.IsLiteral() || !p.Channel.IsLiteral() {
-		return false
+// maxNamedStreamCount limits the time for which viewStreams blocks the state machine.
+const maxNamedStreamCount = 128
+
+// viewStreams is viewMembers for point reads, at a cost that does not depend on the site's size. It reports false, and
+// does nothing, unless each of streams is the name of an existing one.
+func (s *Site) viewStreams(streams []pattern.Pattern, read func(*twin.View, selected)) (exists bool) {
+	if len(streams) > 1 {
+		streams = slices.Clone(streams)
+		slices.SortFunc(streams, func(a, b pattern.Pattern) int { return cmp.Compare(a.Device, b.Device) })
 	}
 	s.View(func(view *twin.View) {
-		if device, found := view.FindDevice(string(p.Device)); found {
-			channels := selection.MatchChannels(device.Schema, p.Channel)
-			exists = len(channels) > 0
-			if exists {
-				member := selection.Member{
-					Device: device, Projection: selection.NewProjection(0, device.Schema, channels),
-				}
-				read(view, selected{members: []selection.Member{member}, streamCount: 1})
-			}
+		var found selected
+		if found.members, found.streamCount, exists = selection.ListNamedMembers(view, streams); exists {
+			read(view, found)
 		}
 	})
 	return exists

@@ -79,8 +79,12 @@ func (s *Site) ConfirmQuorum(ctx context.Context) error {
 }
 
 func (s *Site) passBarrier(ctx context.Context, barrier func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, BarrierTimeout)
-	defer cancel()
+	// A local read has no barrier, and a timer would be a tenth of its cost.
+	if s.past == nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, BarrierTimeout)
+		defer cancel()
+	}
 	if err := barrier(ctx); err != nil {
 		return apierror.New(connect.CodeUnavailable, "site %q: %w", s.Name, err)
 	}
@@ -94,8 +98,11 @@ func (s *Site) passBarrier(ctx context.Context, barrier func(context.Context) er
 func (s *Site) BeginRead() (verify func(context.Context) error) {
 	verifyReplica := s.Replica.BeginRead()
 	return func(ctx context.Context) error {
-		ctx, cancel := context.WithTimeout(ctx, verifyTimeout)
-		defer cancel()
+		if s.past == nil || s.past.readIndex > s.past.verifiedIndex {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, verifyTimeout)
+			defer cancel()
+		}
 		if err := verifyReplica(ctx); err != nil {
 			return apierror.New(connect.CodeUnavailable, "site %q: %w", s.Name, err)
 		}
