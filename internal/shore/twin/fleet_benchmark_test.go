@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/protocol/capability"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/store"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -65,6 +66,7 @@ func (f *farm) newFleet() (sites []*Site) {
 
 func applyToFleet(b *testing.B, sites []*Site, log []Input) {
 	for _, input := range log {
+		input.Capabilities |= capability.FrameDigests
 		for _, site := range sites {
 			if output, err := site.Apply(input); err != nil || len(output.Rejected) > 0 {
 				b.Fatalf("entry %d: %d messages were rejected, error %v", input.Index, len(output.Rejected), err)
