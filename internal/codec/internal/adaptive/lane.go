@@ -141,6 +141,7 @@ func (l *Lane) Code(c *entropy.Coder, samples *residual.Samples, pathCount int) 
 				l.isSkipped[index] = true
 			}
 		}
+		group.isUncached = scan == 0
 		for first := 0; first < width; first += groupSize {
 			p.startGroup(&group, first)
 			correctionCount += p.codeSamples(c, &group, first, readings[first:group.end], values[first:])

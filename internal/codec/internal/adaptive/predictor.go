@@ -104,7 +104,10 @@ func (p *Predictor) Prefetch() {
 	if p.selector != nil {
 		prefetch.LoadSlice(p.selector.current)
 	}
-	prefetch.LoadSlice(p.filterNumbers)
+	// The covariances are most of the state. codeSamples requests those that it needs, and goes on meanwhile.
+	for index := range p.channels {
+		prefetch.LoadSlice(p.channels[index].filter.numbers[:2*numeric.VectorLength])
+	}
 }
 
 // groupSize is the number of consecutive channels whose filters are computed together.
@@ -118,6 +121,8 @@ type Group struct {
 	end int
 	// updateMask selects the samples from which their filters must learn.
 	updateMask uint16
+	// isUncached holds in a frame's first row.
+	isUncached bool
 	// hasOverlap holds for a whole frame. In an encoder, plan then holds a proposed residual for each channel.
 	hasOverlap bool
 	plan       []int32
@@ -236,6 +241,9 @@ func (p *Predictor) codeSamples(
 		if channel.isFiltering && (class >= minLearningClass || coded != 0) {
 			errorScale := float32(distribution.ErrorScale * channel.StepInUnits)
 			channel.filter.prepareUpdate(sample, innovation, errorScale, distribution.Information)
+			if group.isUncached {
+				prefetch.LoadSlice(channel.filter.numbers)
+			}
 			group.updateMask |= 1 << slot
 		} else if coded != 0 {
 			p.codeFilterStart(c, channel)
