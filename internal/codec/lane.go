@@ -192,6 +192,9 @@ func (l *lane) prefetchState() {
 	prefetch.LoadSlice(l.bounds.Quantizers)
 	l.scans.Prefetch()
 	l.predictors.prefetchState()
+	if l.marks != nil {
+		l.marks.prefetchChannels()
+	}
 }
 
 func (l *lane) codeExactSamples(table *scan.Table) {

@@ -3,6 +3,7 @@ package codec
 import (
 	"math"
 
+	"twinsync.example/twinsync/internal/base/prefetch"
 	"twinsync.example/twinsync/internal/codec/internal/entropy"
 	"twinsync.example/twinsync/internal/codec/internal/field"
 	"twinsync.example/twinsync/internal/codec/internal/numeric"
@@ -74,6 +75,13 @@ func selectMarkFormat(table *scan.Table, chooser *chooser) markFormat {
 	return marksPlain
 }
 
+func (m *markModel) prefetchChannels() {
+	prefetch.LoadSlice(m.channels)
+	if m.compact != nil {
+		prefetch.LoadSlice(m.compact.channels)
+	}
+}
+
 // codeMarks follows the values of table, which predict the flags, and replaces its base qualities.
 func (l *lane) codeMarks(table *scan.Table) {
 	c, m, p := &l.coder, l.marks, &l.parameters.current
@@ -83,26 +91,32 @@ func (l *lane) codeMarks(table *scan.Table) {
 			table.Qualities[mark.Cell], table.Values[mark.Cell] = mark.Quality, mark.Value
 		}
 	}
-	cellCount := len(table.Times) * table.Width
+	width, cellCount, qualities := table.Width, len(table.Times)*table.Width, table.Qualities
 	for column := range m.channels {
 		channel, lastCell, hasHeld := &m.channels[column], -1, false
-		for cell := column; cell < cellCount; cell += table.Width {
-			if table.Qualities[cell].IsGood() {
-				lastCell, hasHeld = cell, hasHeld || table.Qualities[cell] == schema.Held
+		for cell := cellCount - width + column; cell >= 0 && lastCell < 0; cell -= width {
+			if qualities[cell].IsGood() {
+				lastCell = cell
 			}
+		}
+		for cell := column; cell <= lastCell && !c.IsDecoding; cell += width {
+			hasHeld = hasHeld || qualities[cell] == schema.Held
 		}
 		// Exact flags would cost many times as much as widened values. The live value keeps its own, and so does each
 		// sample of a channel with a guard or a lease. Backfill restores the others.
-		_, hasOverride := field.FindOverride(p.Overrides, column)
-		isCoarse := lastCell >= 0 && !hasOverride && table.Bounds[lastCell] > l.channels[column].Bound
+		isCoarse := lastCell >= 0 && table.Bounds[lastCell] > l.channels[column].Bound
+		if isCoarse {
+			_, hasOverride := field.FindOverride(p.Overrides, column)
+			isCoarse = !hasOverride
+		}
 		if m.compact != nil && lastCell >= 0 {
 			hasHeld = m.compact.codeHolding(c, column, table.SampleTimes[lastCell], hasHeld, isCoarse)
 		} else if isCoarse {
 			hasHeld = c.CodeFlag(&channel.hasHeld[numeric.ToInt(channel.history != 0)], hasHeld)
 		}
-		for cell := column; cell < cellCount; cell += table.Width {
-			switch quality := &table.Qualities[cell]; quality.GetBase() {
-			case schema.Good:
+		for cell := column; cell < cellCount; cell += width {
+			switch quality := &qualities[cell]; *quality {
+			case schema.Good, schema.Held:
 				isHeld := hasHeld
 				switch {
 				case isCoarse && (!hasHeld || cell != lastCell):
@@ -118,7 +132,7 @@ func (l *lane) codeMarks(table *scan.Table) {
 					*quality = schema.Held
 					l.checksum.Add(uint64(cell))
 				}
-			case schema.SensorFault:
+			case schema.SensorFault, schema.DisputeMark:
 				if c.CodeFlag(&m.isDispute, *quality == schema.DisputeMark) {
 					*quality = schema.DisputeMark
 					table.Values[cell] = schema.Value(c.CodeInteger(&m.duration, int64(table.Values[cell])))
