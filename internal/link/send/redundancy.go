@@ -97,7 +97,7 @@ func (u *uplink) needsCopy(now time.Duration, sent *sentBlock, isLinkIdle bool) 
 		return false
 	}
 	age := now - sent.sendTime
-	if sent.hasSpreadCopies && u.isSparse {
+	if sent.hasSpreadCopies && u.maySpreadCopies() {
 		return sent.phase != phaseHeld && age >= u.getSparseCopyDelay(sent)-u.sender.policy.BatchDelay/2
 	}
 	spacing := u.getCopySpacing(sent.copyLimit)

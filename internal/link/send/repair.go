@@ -51,7 +51,7 @@ type repairState struct {
 	// copyCount of the copyLimit copies of that transmission are sent. The first reservedCopyCount
 	// precede new data.
 	copyCount, copyLimit, reservedCopyCount int
-	// hasSpreadCopies means that each copy on a sparse link waits twice as long as the one before.
+	// hasSpreadCopies means that each copy waits twice as long as the one before.
 	hasSpreadCopies bool
 	// needsSecondPath holds until a packet takes the block to another replica than firstPath's.
 	needsSecondPath bool

@@ -39,11 +39,22 @@ func (d *burstDetector) recordLoss(now time.Duration, packet *sentPacket, paths 
 
 // planSparseCopies extends the plan of a High block's transmission at now.
 func (u *uplink) planSparseCopies(now time.Duration, sent *sentBlock) {
-	mayAddCopies := u.isSparse && !u.hasBudget()
-	if sent.hasSpreadCopies = mayAddCopies && u.bursts.isRecent(now); sent.hasSpreadCopies {
+	sent.hasSpreadCopies = u.maySpreadCopies() && u.bursts.isRecent(now)
+	if sent.hasSpreadCopies && u.isSparse {
 		sent.copyLimit = maxAttemptCount - 1
+	} else if sent.hasSpreadCopies {
+		sent.copyLimit = max(sent.copyLimit, MaxCopyCount)
 	}
-	sent.needsSecondPath = mayAddCopies && sent.firstPath == nil && u.isDetourLate(sent)
+	sent.needsSecondPath = u.isSparse && u.mayAddCopies() && sent.firstPath == nil && u.isDetourLate(sent)
+}
+
+// mayAddCopies is false for a replica that is late, which would log each copy.
+func (u *uplink) mayAddCopies() bool { return !u.hasBudget() && !u.primary.replica.IsLate }
+
+// maySpreadCopies also holds for a larger site of slow rows whose link has room. Its packets are few too.
+func (u *uplink) maySpreadCopies() bool {
+	policy := &u.sender.policy
+	return u.mayAddCopies() && (u.isSparse || policy.BatchDelay >= minCopySpacing && policy.CopyCount > 0)
 }
 
 // isDetourLate reports whether the failure of the block's replica would be noticed too late for its deadline.
@@ -94,7 +105,7 @@ func (u *uplink) isCopyDue(now time.Duration, destination *path) bool {
 	batchDelay := u.sender.policy.BatchDelay
 	return slices.ContainsFunc(u.sender.session.queues[link.High].blocks, func(sent *sentBlock) bool {
 		age, delay := now-sent.sendTime, u.getSparseCopyDelay(sent)
-		if !u.hasBudget() && !sent.hasSpreadCopies && u.canSend(link.High) && u.isDetourLate(sent) {
+		if u.mayAddCopies() && !sent.hasSpreadCopies && u.canSend(link.High) && u.isDetourLate(sent) {
 			// The new messages' own packet is due soon. Waiting for it saves what a second replica's answers cost.
 			delay += batchDelay / 4
 		}
