@@ -46,3 +46,23 @@ func TestSiteWhoseDisksAreAllSlowKeepsItsLeaderAndServes(t *testing.T) {
 		s.fail("the leader has changed")
 	}
 }
+
+func TestFastSurvivorWinsInOneTermBesideASlowDisk(t *testing.T) {
+	for seed := range uint64(10) {
+		s, leader, fast, slow := startSite(t, seed)
+		if seed%2 == 1 {
+			fast, slow = slow, fast
+		}
+		slow.jobLatencies = map[core.JobKind]time.Duration{core.JobLogWrite: 450 * time.Millisecond}
+		s.commit(leader)
+		s.run(2 * time.Second)
+		term := s.getStatus(fast, site).Term
+		s.kill(leader)
+		s.commit(fast)
+		s.run(3 * time.Second)
+		if status := s.getStatus(fast, site); !status.IsLeader || status.Term != term+1 {
+			s.fail("the fast survivor has term %d and IsLeader %v, expected term %d and true",
+				status.Term, status.IsLeader, term+1)
+		}
+	}
+}

@@ -25,3 +25,22 @@ func TestCopiesFollowTheLossAndTheRoundsThatFit(t *testing.T) {
 		expect.Equal(t, fmt.Sprintf("copies at 1 loss in %d", lossInterval), actual, expected)
 	}
 }
+
+func TestSlowRowsGetSpreadCopiesAfterABurstUnlessTheReplicaIsLate(t *testing.T) {
+	s := NewSender(SenderOptions{RateKbps: 4000})
+	s.SetPolicy(Policy{CopyCount: 1, BatchDelay: 100 * time.Millisecond})
+	u := s.active
+	getCopyLimit := func() int {
+		sent := &sentBlock{}
+		sent.deadline = time.Second
+		u.planCopies(0, sent, false)
+		return sent.copyLimit
+	}
+	other := &path{lastLoss: sentPacket{state: lost, size: 100, sentTotal: 100}}
+	u.bursts.recordLoss(0, &sentPacket{state: lost, size: 100, sentTotal: 300}, []*path{other})
+	expect.Equal(t, "copies after a single loss", getCopyLimit(), 1)
+	u.bursts.recordLoss(0, &sentPacket{state: lost, size: 100, sentTotal: 200}, []*path{other})
+	expect.Equal(t, "copies after a burst", getCopyLimit(), 2)
+	u.primary.replica.IsLate = true
+	expect.Equal(t, "copies for a late replica", getCopyLimit(), 1)
+}

@@ -43,12 +43,26 @@ func (e *election) finish(leader uint64) {
 
 // awaitVotes gives a new term's election the time to finish.
 func (e *election) awaitVotes() {
-	// A vote waits for the write in flight and then its own. The peers' disks are probably like this one.
+	// A vote waits for the write in flight and then its own, here and on one other voter.
 	n := e.replica.node
-	minTimeout := minVoteTimeout + 2*n.getWriteLatency() + 2*n.roundTrip
+	minTimeout := minVoteTimeout + 2*max(n.getWriteLatency(), e.getPeerWriteLatency()) + 2*n.roundTrip
 	e.voteTimeout = min(max(2*e.voteTimeout, minTimeout), maxVoteTimeout)
 	e.hasBrokenTie = false
 	e.postponeCampaign(e.voteTimeout)
+}
+
+// getPeerWriteLatency returns the least of the other voters that answer, or 0 if none does.
+func (e *election) getPeerWriteLatency() time.Duration {
+	n, least := e.replica.node, infiniteDelay
+	for _, voter := range e.replica.getMembership().Voters {
+		if p := n.findMemberPeer(voter); n.isResponsive(p) {
+			least = min(least, p.state.writeLatency)
+		}
+	}
+	if least == infiniteDelay {
+		return 0
+	}
+	return least
 }
 
 // resetBackoff schedules a campaign as if no term had failed.
@@ -153,6 +167,10 @@ func (e *election) handleLeaderLoss() {
 		if !isMemberOn(r.raft.leader, name) {
 			delay += campaignStagger
 		}
+	}
+	if r.isOutperformed(nil, measureWriteLatency, flagRecovered) {
+		// This replica would hand the leadership over, which takes a second election.
+		delay += leaderTimeout + r.node.roundTrip
 	}
 	e.campaignAt, e.voteTimeout, e.hasSuspicion = r.node.uptime+delay, 0, true
 	_ = r.raft.getForInput().ForgetLeader() // fails only with lease-based reads
