@@ -93,6 +93,23 @@ func TestIdleProcessorsReplayWhileTheNetworkIsSlow(t *testing.T) {
 	}
 }
 
+func TestReplicaCancelsAStateThatArrivesSlowerThanAReplay(t *testing.T) {
+	for _, bytesPerSecond := range []int{1 << 20, 64 << 20} {
+		s, absent := startWithAbsentTwin(t, 0, 1)
+		for range 40 {
+			s.hosts[1].driver.Propose(s.getLocalTime(s.hosts[1]), site, make([]byte, 500<<10))
+			s.run(100 * time.Millisecond)
+		}
+		s.bulkBytesPerSecond = bytesPerSecond
+		s.start(absent)
+		s.runUntil("the replica was ready", 5*time.Second, func() bool { return s.getStatus(absent, site).Ready })
+		expect.Equal(t, "has fast-forwarded", s.getStatus(absent, site).FastForwardCount == 1, bytesPerSecond > 1<<20)
+		s.run(10 * time.Second)
+		expect.Equal(t, "the path is idle", s.bulkIdleAt < s.now, true)
+		s.checker.checkConvergence()
+	}
+}
+
 func TestStallOfBothPeersEndsNoFastForward(t *testing.T) {
 	s, absent := startWithAbsentTwin(t, 0, 6)
 	for _, h := range s.hosts[1:] {

@@ -25,6 +25,13 @@ type FastForwarder interface {
 	AdoptState(io.Reader) error
 }
 
+const (
+	// fetchTimeout lets a peer encode its largest site, during which it sends no part.
+	fetchTimeout = 10 * time.Second
+	// Below minStateBytesPerSecond, one processor replays a minute of a site faster than its state arrives.
+	minStateBytesPerSecond = 4 << 20
+)
+
 type fastForwardPhase uint8
 
 const (
@@ -53,7 +60,7 @@ type fastForward struct {
 	parts [][]byte
 	index uint64
 	// progressAt is an uptime: in awaitingSource the last at which a peer was ready, or 0, then that of the request,
-	// and in awaitingLog the last at which the replica had a leader.
+	// then that of the first part, and in awaitingLog the last at which the replica had a leader.
 	progressAt time.Duration
 	// deferred holds Raft's messages to the apply thread.
 	deferred []*raftpb.Message
@@ -103,6 +110,9 @@ func (f *fastForward) cancel() {
 
 func (f *fastForward) fallBack(reason string) {
 	f.replica.logger.Info("replaying the log, because " + reason)
+	if f.phase == fetchingState {
+		f.acknowledge(f.source, f.request.transferID, stateCancelled)
+	}
 	f.finish(0)
 }
 
@@ -113,29 +123,33 @@ func (f *fastForward) requestState(source *peer) {
 	r.sendToPeer(source, itemStateRequest, f.request.appendTo(nil))
 }
 
+func (f *fastForward) acknowledge(p *peer, transferID, receivedBytes uint64) {
+	f.replica.sendToPeer(p, itemStateRequest,
+		stateRequest{transferID: transferID, receivedBytes: receivedBytes}.appendTo(nil))
+}
+
 func (f *fastForward) receivePart(p *peer, kind itemKind, payload []byte) error {
 	r := f.replica
 	part, err := parseStatePart(payload)
 	if err != nil {
 		return err
 	}
-	receivedBytes := part.offset + uint64(len(part.data))
-	if kind == itemStatePart {
-		// Even an unexpected part is acknowledged, because it occupies the window of all sites.
-		r.sendToPeer(p, itemStateRequest,
-			stateRequest{transferID: part.transferID, receivedBytes: max(receivedBytes, 1)}.appendTo(nil))
-		p.statePartAt = r.node.uptime
-	}
 	switch {
 	case f.phase != fetchingState || p != f.source || part.transferID != f.request.transferID:
+		f.acknowledge(p, part.transferID, stateCancelled)
 	case kind == itemStateRefusal:
 		f.fallBack(p.name + " has refused its state")
 	case part.offset != f.request.receivedBytes || part.offset > 0 && part.index != f.index:
 		f.fallBack("a part of the state of " + p.name + " was lost")
 	default:
-		f.parts, f.index, f.request.receivedBytes = append(f.parts, part.data), part.index, receivedBytes
-		if receivedBytes >= part.totalBytes {
-			f.phase, f.progressAt = awaitingLog, r.node.uptime
+		f.parts, f.index, p.statePartAt = append(f.parts, part.data), part.index, r.node.uptime
+		f.request.receivedBytes += uint64(len(part.data))
+		f.acknowledge(p, part.transferID, f.request.receivedBytes)
+		if f.request.receivedBytes >= part.totalBytes {
+			f.phase = awaitingLog
+		}
+		if part.offset == 0 || f.phase == awaitingLog {
+			f.progressAt = r.node.uptime
 		}
 	}
 	return nil
@@ -156,8 +170,12 @@ func (f *fastForward) tick() {
 	case f.phase == awaitingLog && n.uptime-f.progressAt >= stateTimeout:
 		f.fallBack("the site has no leader")
 	case f.phase != fetchingState:
-	case !f.source.hasReported || n.uptime-max(f.progressAt, f.source.statePartAt) >= stateTimeout:
+	case !f.source.hasReported || n.uptime-f.source.reportedAt >= stateTimeout ||
+		n.uptime-max(f.progressAt, f.source.statePartAt) >= fetchTimeout:
 		f.fallBack(f.source.name + " has not sent its state")
+	case len(f.parts) > 0 && n.uptime-f.progressAt >= stateTimeout &&
+		float64(f.request.receivedBytes) < minStateBytesPerSecond*(n.uptime-f.progressAt).Seconds():
+		f.fallBack("the path from " + f.source.name + " is too slow for its state")
 	}
 }
 

@@ -2,9 +2,13 @@ package core
 
 import (
 	"encoding/binary"
+	"math"
 
 	"twinsync.example/twinsync/internal/base/wire"
 )
+
+// stateCancelled is the stateRequest.receivedBytes that ends a transfer.
+const stateCancelled = math.MaxUint64
 
 // stateRequest is the payload of an itemStateRequest. It asks for a storage.StateUpdate, or acknowledges a part of it.
 type stateRequest struct {

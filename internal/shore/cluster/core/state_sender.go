@@ -78,11 +78,14 @@ func (s *stateSender) receiveRequest(r *replica, p *peer, payload []byte) error 
 	index := slices.IndexFunc(s.transfers, func(t *outgoingState) bool {
 		return t.replica == r && t.peer == p && t.request.transferID == request.transferID
 	})
-	if index >= 0 {
+	switch {
+	case index >= 0 && request.receivedBytes == stateCancelled:
+		s.transfers[index].phase = stateEnded
+	case index >= 0:
 		t := s.transfers[index]
 		t.acknowledgedBytes = max(t.acknowledgedBytes, min(request.receivedBytes, t.sentBytes))
 		t.deadline = s.node.uptime + stateTimeout
-	} else if request.receivedBytes == 0 {
+	case request.receivedBytes == 0:
 		s.transfers = append(s.transfers, &outgoingState{replica: r, peer: p, request: request})
 	}
 	s.advanceTransfers()
@@ -113,6 +116,7 @@ func (s *stateSender) advanceTransfers() {
 	}
 	for _, t := range s.transfers {
 		switch r := t.replica; {
+		case t.phase == stateEnded:
 		case r.err != nil || !t.peer.hasReported || r.verifier.isOutvoted:
 			t.refuse()
 		case t.phase == stateSending:

@@ -102,7 +102,7 @@ func (l *Log) GetStoredIndex() uint64 { return max(l.markedIndex, l.Snapshot.Ind
 // GetApplicableIndex returns the index of the last entry that is both committed and durable.
 func (l *Log) GetApplicableIndex() uint64 { return min(l.Commit, l.durableIndex) }
 
-// stateBytesPerLogByte is about what a new site's state has grown to before its first snapshot.
+// stateBytesPerLogByte accounts for a site that has grown since its snapshot, as a new one has.
 const stateBytesPerLogByte = 4
 
 // EstimateStateBytes estimates the size of the state after the committed entries, of which it reads about maxLogBytes
