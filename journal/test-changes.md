@@ -669,6 +669,26 @@ the corrections in the first table (1129ce3c, 4a848ddf, 5618d3f3 and b7655aab), 
 | af4ccb31 | A reading on a replaced disk needs an uncertain gap instead of any gap, unless the return of a closed copy has made it untraceable. | Too lenient. | By reading: stricter, except that an untraceable timestamp also excused a later row with the same time. | That excuse needs a replaced disk too. The tests of disks, clean stops and dense faults pass with `-seeds 500`. |
 | 99c5cc81 | `TestBudgetHoldsWhileNoGatewayHearsShore`, which is newer than the release, no longer waits for the link's return. | Yes: the ration now goes to handshakes, which the simulated link lacks. | A ration that stops for good passed every test of the gateway and the link. | The test waits for a permit to dial and then for the link, within the same 20 minutes. That fault fails. |
 
+#### The tests of computed channels
+
+3404f2ea changed ten tests. An independent, model-made review ran the former ones on its code, where all ten fail, and planted nine bugs,
+which the new ones all catch. It accepted `held` for `good`, since [no guess makes an unsettled input good](decisions/computed-channels.md#settled-or-held).
+It did not accept the longer waits: those expectations were not wrong. The corrections have had no second review.
+
+| Test | Change in 3404f2ea | State |
+| --- | --- | --- |
+| `TestInputThatReportsByExceptionDelaysNoResult` | No wait became 250 ms. | Restored, and the code meets it. |
+| `TestResultWaitsForSeparateWritesOfItsTimestamp` | 250 ms became 2 s. | Restored, and the code meets it. |
+| `TestDecidedResultCountsForItsReaderWhileAnInputIsSilent` | A further write hid a lag of 400 ms. | Still weaker. It now asserts that lag as a limit. |
+| `TestChangesOfSlowInputsAreSeparateScans`, `TestInputThatArrivesAfterANewerOneUpdatesTheResult`, `TestPauseWithinAScanMixesNoTwoScans` | A flush, or a minute, replaces a wait of at most 250 ms. | Still weaker. |
+
+The first two of the last four expect a `good` result at once beside an input that is not due, and such a result is either `held` or later.
+A trial that awaited only a due, new or disordered input failed eight tests with the former timing restored. Among them,
+`TestSlowerInputCountsInEveryScan` and `TestLateInputIsAwaitedByItsInterval` got `held` for `good`, and
+`TestResultsEqualTheReferenceInAnyOrderOfArrival` got wrong held results that a dispute then withdrew. The remaining regular waits
+[end before the result can become stale](bugs/sources/sources-high-result-stale-beside-slow-input.md), except those for an input in lockstep or a late one,
+which the README lists.
+
 ### Weaker, and not corrected
 
 The release had none of these tests.

@@ -7,6 +7,7 @@
 | Passwords (D26), `server_certificate` with `mqtt://`, the source error of a suspended server | Fixed earlier. |
 | `meta.quality: 87` is refused, and 27bcaae ignores it | No fix: 87 is also an Uncertain code of OPC DA, and 27bcaae refuses it outside `meta` too. The message names `quality_field: none`. A record or tag with a quality of its own is read. |
 | `TestMQTTBurstIsStampedOnArrival` failed once with `-race` | It fails so on a sixth of a core: the burst then takes over 1 s, and the device skips delayed messages without a timestamp, as documented. The test is unchanged. |
+| `TestTwinAgreesWithTheServerUnderFaults/modbus` failed once | By the log's times, the server's port closed 0.3 s before the test resumed it, with no output. A stopped process ends only by a signal, whose sender is unknown. The device kept retrying. The test is unchanged. |
 | A damaged `source-channels.json` stops a start | Deliberate: ignoring it would forget `source_unit` and `restamp_ms`, which prevent wrong values. The message says to delete it. |
 | A Good status with a limit bit or a local override (J9) | No bug: it is the value that the source states. |
 

@@ -108,8 +108,9 @@ type computedInput struct {
 	sampleQueue
 	// intervalMs is the channel's Interval, and spacingMs that of its newest sample.
 	intervalMs, spacingMs int64
-	// timeout limits the wait for an input that is in lockstep or late. It counts as late until lateUntil.
-	timeout, lateUntil time.Duration
+	// timeout limits the wait for an input that is in lockstep or late. It counts as late until lateUntil, and as
+	// arriving behind later samples of other inputs until disorderedUntil.
+	timeout, lateUntil, disorderedUntil time.Duration
 	// presence has a bit for each of the last scans, with the latest lowest, that says whether it had a sample in it.
 	presence uint8
 	// isSkipped means that a result has been decided without its next sample while it was in lockstep, and isMissing

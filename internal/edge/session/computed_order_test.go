@@ -126,7 +126,7 @@ func TestInputThatStallsBeyondItsTimeoutGivesNoWrongResult(t *testing.T) {
 	expect.Equal(t, "the last result", results[len(results)-1], "9000 good 0")
 }
 
-func TestInputThatReportsByExceptionDelaysResultsOnlyBriefly(t *testing.T) {
+func TestInputThatReportsByExceptionDelaysNoResult(t *testing.T) {
 	h := newComputingHarness(t, "a - b")
 	channels := slices.Clone(h.sender.spool.Schema().Channels)
 	channels[1].Interval = time.Minute
@@ -136,7 +136,8 @@ func TestInputThatReportsByExceptionDelaysResultsOnlyBriefly(t *testing.T) {
 		samples := []inputSample{{timeMs: 100 * scan, value: 9}, {timeMs: 100 * scan, channel: 1, value: 2}}
 		h.check(h.writeScan(samples[:2-scan/21]...))
 	}
-	expect.Equal(t, "the last result after splitScanTimeout", h.listComputed(0)[39], "4000 held 7")
+	expect.Equal(t, "the deadline", h.sender.GetComputeDeadline(), Never)
+	expect.Equal(t, "the last result", h.listComputed(0)[39], "4000 held 7")
 }
 
 func TestRepeatedSampleOfASlowInputCountsAfterARestart(t *testing.T) {
@@ -360,6 +361,9 @@ func TestDecidedResultCountsForItsReaderWhileAnInputIsSilent(t *testing.T) {
 			qualities[1] = schema.Good
 		}
 		write(timeMs, qualities...)
+	}
+	if lagMs := epochMs + 9000 - h.sender.getLatest(4).timeMs; lagMs > 400 {
+		t.Errorf("the latest result is %d ms old, and precedes the last sample of a", lagMs)
 	}
 	write(9100, schema.Good, schema.Absent, schema.Good)
 	latest := h.sender.getLatest(4)

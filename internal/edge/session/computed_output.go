@@ -84,9 +84,13 @@ func (o *computedOutput) addSample(position int, sample queuedSample) {
 	}
 	latenessMs := o.newestMs - sample.TimeMs + (sample.arrivedAt - o.newestAt).Milliseconds()
 	// The first sample of a slow channel is usually old.
-	if latenessMs > o.wait.Milliseconds() && sample.disputeStartMs == 0 &&
-		(sample.spacingMs > 0 || input.intervalMs == 0) {
-		input.lateUntil = sample.arrivedAt + input.timeout
+	if sample.disputeStartMs == 0 && (sample.spacingMs > 0 || input.intervalMs == 0) {
+		if latenessMs > o.wait.Milliseconds() {
+			input.lateUntil = sample.arrivedAt + input.timeout
+		}
+		if sample.TimeMs < o.newestMs {
+			input.disorderedUntil = sample.arrivedAt + input.timeout
+		}
 	}
 	sample.scanMs, sample.writeNumber, input.isSkipped, input.isMissing = sample.TimeMs, o.writeNumber, false, false
 	input.pending, o.pendingCount = append(input.pending, sample), o.pendingCount+1
@@ -209,6 +213,11 @@ func (o *computedOutput) findDeadline(input *computedInput, scan *inputScan) tim
 		return arrivedAt + input.timeout
 	case input.current.Quality != schema.Absent &&
 		input.current.TimeMs+input.intervalMs > scan.timeMs+o.wait.Milliseconds(): // No sample need come in time.
+		if wait = 0; input.disorderedUntil > arrivedAt {
+			wait = splitScanTimeout
+		}
+	case input.current.spacingMs > 0 && !input.current.isRegular && input.intervalMs == 0 &&
+		input.disorderedUntil <= arrivedAt: // Nothing says when its next sample comes.
 		wait = splitScanTimeout
 	}
 	if o.splitsScans || input.isExpectedAt(scan.timeMs) {

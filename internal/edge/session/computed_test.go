@@ -173,8 +173,7 @@ func TestResultWaitsForSeparateWritesOfItsTimestamp(t *testing.T) {
 	} {
 		h.check(h.writeScan(sample))
 	}
-	expect.Equal(t, "the deadline", h.sender.GetComputeDeadline(), h.now+maxInputWait)
-	h.sender.Poll(h.now + maxInputWait)
+	expect.Equal(t, "the deadline", h.sender.GetComputeDeadline(), h.now+splitScanTimeout)
 	expect.Equal(t, "c0", h.listComputed(0),
 		[]string{"100 good 0", "200 good 0", "300 good -1", "400 good 0", "500 held 2"})
 }
