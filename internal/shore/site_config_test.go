@@ -44,7 +44,9 @@ func TestOutdatedConfigurationReplacesNoNewerOne(t *testing.T) {
 }
 
 func TestProposalAfterARestoreHasTheRetentionOfTheBackup(t *testing.T) {
-	settings := &config.Twin{Topology: config.Topology{Generation: 10}, Retention: time.Hour}
+	settings := &config.Twin{
+		Topology: config.Topology{Generation: 10, Sites: []config.Site{{Name: "known"}}}, Retention: time.Hour,
+	}
 	db := expect.Must(pebble.Open("store", &pebble.Options{FS: vfs.NewMem()}))
 	defer db.Close()
 	machine := NewMachine("known", store.Store{DB: db, Prefix: []byte("site/")}, twin.Options{

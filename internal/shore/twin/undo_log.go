@@ -2,6 +2,7 @@ package twin
 
 import (
 	"slices"
+	"sync"
 
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -16,8 +17,10 @@ const maxUndoLag = 4 * maxUndoEntryCount
 // undoLog holds what the entries that no peer has verified yet have replaced in the View. Across zones that takes a
 // round trip, for which a reader of an earlier View need not wait.
 type undoLog struct {
-	// entries ascends by index, and ends with the View's entry. unused holds trimmed ones for their buffers.
-	entries, unused []*undoEntry
+	// entries ascends by index, and ends with the View's entry.
+	entries []*undoEntry
+	// unused holds trimmed entries for their buffers. A late peer needs many, and must not make this twin late too.
+	unused *sync.Pool
 }
 
 // undoEntry restores the View from before the entry at index.
@@ -51,14 +54,14 @@ func (l *undoLog) beginEntry(index, verifiedIndex uint64, previous viewPosition)
 	for count < len(l.entries) && l.entries[count].index <= verifiedIndex {
 		count++
 	}
-	// Only a few buffers are kept, so that a backlog does not hold its memory for good.
-	const maxUnusedCount = 4
-	l.unused = append(l.unused, l.entries[:min(count, maxUnusedCount-len(l.unused))]...)
-	l.entries = slices.Delete(l.entries, 0, count)
-	entry := new(undoEntry)
-	if last := len(l.unused) - 1; last >= 0 {
-		entry, l.unused[last], l.unused = l.unused[last], nil, l.unused[:last]
+	if l.unused == nil {
+		l.unused = &sync.Pool{New: func() any { return new(undoEntry) }}
 	}
+	for _, trimmed := range l.entries[:count] {
+		l.unused.Put(trimmed)
+	}
+	l.entries = slices.Delete(l.entries, 0, count)
+	entry := l.unused.Get().(*undoEntry)
 	*entry = undoEntry{index: index, previous: previous, lanes: entry.lanes[:0], values: entry.values[:0]}
 	l.entries = append(l.entries, entry)
 }

@@ -75,7 +75,7 @@ func (b *batcher) mayProposeCommands() bool {
 // proposeEntries proposes the queued commands, or an empty entry if one is due.
 func (b *batcher) proposeEntries() {
 	r := b.replica
-	for b.mayProposeCommands() && len(b.queue) > 0 || b.isIdleEntryDue() {
+	for b.mayProposeCommands() && len(b.queue) > 0 && !b.waitsForMoreCommands() || b.isIdleEntryDue() {
 		data, size := b.buildEntry()
 		if r.raft.getForInput().Propose(data.appendTo(make([]byte, 0, size+128))) != nil {
 			return // a handover is in progress, or too much is uncommitted
