@@ -281,3 +281,22 @@ func TestSchemaUploadsPassQueuedRegistrations(t *testing.T) {
 	}
 	expect.Equal(t, "schemas on shore", s.schemaCount, 2)
 }
+
+func TestNoBlockGoesToTheDeadLeader(t *testing.T) {
+	t.Parallel()
+	s := newTestSite(t, linkemu.Conditions{RateKbps: 4000, DelayMs: 300}, 1, 100)
+	for range linksim.ReplicaCount {
+		leader, blockCount := s.shore.GetLeader(), 0
+		s.dropsPacket = func(pathIndex int, packet []byte) bool {
+			if pathIndex == leader {
+				blockCount += len(parsePacket(packet).Blocks)
+			}
+			return false
+		}
+		s.shore.Kill(s.now, leader)
+		s.run(3 * time.Second)
+		expect.Equal(t, fmt.Sprint("blocks sent to replica ", leader), blockCount, 0)
+		s.shore.Restart(leader)
+		s.run(5 * time.Second)
+	}
+}

@@ -8,13 +8,16 @@ import (
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/lab/linksim"
+	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/link/send"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 const (
@@ -36,6 +39,8 @@ type testSite struct {
 	gatewayCount int
 	// tickInterval, unless it is 0, models a gateway that is short of CPU.
 	tickInterval time.Duration
+	// dropsPacket, unless it is nil, selects packets of the gateways that are lost.
+	dropsPacket func(pathIndex int, packet []byte) bool
 	// sampleBits is the cost of a sample at nominal bounds.
 	sampleBits float64
 	// backfillRowCount is the rows in each backfill frame, which holds the high lane.
@@ -55,7 +60,15 @@ type testOutput struct {
 }
 
 func (o testOutput) SendReplica(index int, packet []byte) {
-	o.site.shore.Send(o.site.now, o.index, index, packet)
+	if o.site.dropsPacket == nil || !o.site.dropsPacket(index, packet) {
+		o.site.shore.Send(o.site.now, o.index, index, packet)
+	}
+}
+
+func parsePacket(packet []byte) link.Body {
+	reader := wire.NewReader(packet)
+	link.ReadPacketHeader(reader)
+	return expect.Must(link.ParseBody(reader.ReadRest()))
 }
 
 func (o testOutput) CloseDevice(ConnectionID) {}

@@ -1,6 +1,7 @@
 package send
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -118,8 +119,26 @@ func (u *uplink) chooseCopyPath(now time.Duration, index int) *path {
 	if index >= len(others) {
 		return u.primary
 	}
-	slices.SortStableFunc(others, func(a, b *path) int { return a.getRank(now) - b.getRank(now) })
+	slices.SortStableFunc(others, func(a, b *path) int { return compareCopyPaths(now, a, b) })
 	return others[index]
+}
+
+// compareCopyPaths puts the better path first. A dead leader's last report was that it is ready and leads, so unless
+// one path is known to be better, a follower precedes a leader, and a new leader the former one.
+func compareCopyPaths(now time.Duration, a, b *path) int {
+	switch {
+	case a.isBetterThan(now, b):
+		return -1
+	case b.isBetterThan(now, a):
+		return 1
+	case a.replica.Leader && b.replica.Leader:
+		return cmp.Compare(b.readyTime, a.readyTime)
+	case a.replica.Leader:
+		return 1
+	case b.replica.Leader:
+		return -1
+	}
+	return 0
 }
 
 // buildCopies returns a packet of one class's blocks whose next copy is due, or nil. Copies beyond the reserved ones
