@@ -22,7 +22,6 @@ func (c *Core) getQueueLimit() float64 {
 func (c *Core) requestFrames(now time.Duration) {
 	r, schedules := &c.requester, &c.allocation.Schedules
 	queued := c.measureQueues(now)
-	r.spreadsGroups = c.isHighPrompt()
 	r.update(now, schedules, c.getPayloadRate())
 	// High gets one more packet, because the others' repairs go first unless it still has one after each packet.
 	packetSize := float64(c.sender.GetPacketSize())
@@ -81,7 +80,7 @@ func (c *Core) reallocate(now time.Duration) {
 	}
 	c.requester.roundRobin.updateLanes(c.devices, c.allocation.Schedules[schema.High])
 	c.sender.SetPolicy(send.Policy{
-		CopyCount: c.allocation.CopyCount, ParityDelay: c.getParityDelay(), BatchDelay: c.allocation.BatchDelay,
+		CopyCount: c.allocation.CopyCount, ParityDelay: c.allocation.ParityDelay, BatchDelay: c.allocation.BatchDelay,
 		FrameInterval: c.allocation.HighPeriod, HighWait: input.Waits[schema.High],
 		AwaitsRegistrations: now < c.revisions.registrationEndTime,
 	})

@@ -29,8 +29,6 @@ type requester struct {
 	// sizeMeter measures the frames of Normal and Low.
 	sizeMeter, highSizeMeter sizeMeter
 	roundRobin               roundRobin
-	// spreadsGroups is Core.isHighPrompt; see getOverdueAge.
-	spreadsGroups bool
 	// laneCount counts the lanes that were ever created.
 	laneCount uint64
 }
@@ -108,8 +106,7 @@ func (r *requester) findEarliestDeadline(now time.Duration, schedules *schedules
 	}
 	for _, priority := range priorities {
 		queue, interval := &r.queues[priority], schedules[priority].Interval
-		if interval == 0 || len(queue.lanes) == 0 ||
-			queue.credit < 1 && queue.getWait(now) < r.getOverdueAge(&schedules[priority]) {
+		if interval == 0 || queue.getWait(now) < interval && queue.credit < 1 || len(queue.lanes) == 0 {
 			continue
 		}
 		if first := queue.lanes[0]; earliest == nil || compare(first, earliest) < 0 {
@@ -117,17 +114,6 @@ func (r *requester) findEarliestDeadline(now time.Duration, schedules *schedules
 		}
 	}
 	return earliest
-}
-
-// getOverdueAge returns the age from which a lane with schedule is requested without credit. Lanes whose rows are
-// written together reach their interval together, just as the next rows are written. While High sends those at once,
-// its frames would wait for that group on the link and in shore's log entry, so the credit spreads the group out first.
-// See journal/decisions/high-lag.md.
-func (r *requester) getOverdueAge(schedule *allocator.Schedule) time.Duration {
-	if !r.spreadsGroups {
-		return schedule.Interval
-	}
-	return min(schedule.Interval+schedule.Interval/4, schedule.MaxInterval)
 }
 
 // laneQueue holds the lanes of one priority that are in laneWaiting, as a heap with the oldest first.

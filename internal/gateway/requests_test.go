@@ -61,27 +61,3 @@ func TestLongLagLimitOfOnePriorityKeepsTheOtherFresh(t *testing.T) {
 		}
 	}
 }
-
-func TestLanesWithSimultaneousRowsAreRequestedEvenly(t *testing.T) {
-	r, lanes := requester{spreadsGroups: true}, make([]lane, 600)
-	for index := range lanes {
-		lanes[index] = newLane(&r, schema.Normal, &testHello)
-		lanes[index].setState(laneWaiting)
-	}
-	current := schedules{schema.Normal: {Interval: time.Second, MaxInterval: 9 * time.Second}}
-	for now := time.Duration(0); now < 20*time.Second; now += TickInterval {
-		r.update(now, &current, 1e9)
-		r.requestFrames(now, &current, 1e9, schema.Normal)
-		requestCount := 0
-		for index := range lanes {
-			if l := &lanes[index]; l.state == laneRequested {
-				requestCount++
-				l.handleFrame(now, 0)
-				l.setSentTime(now.Truncate(testRowPeriod))
-			}
-		}
-		if now > 5*time.Second && (requestCount < 5 || requestCount > 7) {
-			t.Fatalf("%d lanes were requested at %v, expected 5 to 7", requestCount, now)
-		}
-	}
-}
