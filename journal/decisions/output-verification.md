@@ -21,7 +21,7 @@ copied the site and been verified.
 
 The hash is taken at generic points: the encoded batch and output, each write to the store, and the snapshot record of
 each device that the entry names. A new ledger is covered by being in the snapshot. State that no entry touches is covered in turn, one
-device per entry. Three things legitimately differ between replicas, and are left out:
+device per entry. [A later change](frame-digests.md) narrowed both. Three things legitimately differ between replicas, and are left out:
 
 - what expires by a node's own retention, which differs during a rolling restart;
 - the decoders, which each replica verifies by checksums and rebuilds from its store;
