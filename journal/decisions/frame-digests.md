@@ -33,8 +33,8 @@ covered without a further change. Every other message, and every announcement, d
 | Difference | Before | Now |
 | --- | --- | --- |
 | In a frame's values, summaries, bounds, ledger, alarm events or history | In its entry | The same |
-| In what a directive, or a report of one device's health, changes | At the device's next message | In its entry |
-| In what a timer changes, or the loss of a gateway | At the device's next message | Within 10 s. A timer's writes and replies are in its entry. |
+| In what a directive or a health report changes | At the device's next message | In its entry |
+| In what a timer changes | At the device's next message | Within 10 s. A timer's writes and replies are in its entry. |
 | Memory that changes in another lane or the registration of a device with frames | At the device's next message | At that lane's next frame, or within 10 s |
 | Memory that changes in an idle device, a segment or an alarm | One device per entry: 20 s on the large site, 1.6 s on the small one | Within 10 s |
 

@@ -82,7 +82,7 @@ cache, so its likely cause is that a point has grown to 496 bytes. That was not 
 ## Point reads
 
 The Go client combines concurrent reads into one request. If that named two streams of a site, the twin listed and searched all of the site's planned
-devices for unregistered ones. `BenchmarkSharedPointReads` has 18 streams on 11 sites of up to 600 devices, without a socket:
+devices for unregistered ones. `BenchmarkSharedPointReads` has 18 streams on 11 sites of up to 600 devices, without a socket. Each time is a third of that of three variants on one vCPU.
 
 | Change | µs per request | Bytes |
 | --- | --- | --- |

@@ -149,6 +149,11 @@ func TestFrameDigestsCoverTheRecordAfterOtherMessages(t *testing.T) {
 		"control": func(device *testDevice, _ *testSegment) Input {
 			return Input{Messages: []protocol.Message{device.encodeControl(&protocol.Checkpoint{})}}
 		},
+		"health of all devices": func(*testDevice, *testSegment) Input {
+			return Input{Gateways: []protocol.GatewayStatus{
+				{Name: "g1", HealthChanges: make([]protocol.HealthChange, 1)},
+			}}
+		},
 		"health": func(device *testDevice, _ *testSegment) Input {
 			return Input{Gateways: []protocol.GatewayStatus{
 				{Name: "g1", HealthChanges: []protocol.HealthChange{{Device: device.name}}},

@@ -59,6 +59,7 @@ func (c *controller) applyHealthChanges(gateway string, changes []protocol.Healt
 			for _, device := range c.devices {
 				device.health.disconnectFrom(gateway)
 			}
+			c.entry.changed = append(c.entry.changed, c.devices...)
 			continue
 		}
 		// A report can pass the device's registration.
