@@ -28,8 +28,8 @@ type loadMonitor struct {
 	// background has training, maintenance and sealing.
 	background, historyReads throttle.Throttle
 	// The queues take blocks while isBusy, and until they are empty again.
-	liveQueue, backfillQueue load.Queue
-	isBusy                   atomic.Bool
+	liveQueue, backfillQueue  load.Queue
+	isBusy, areSitesSaturated atomic.Bool
 	// loadsBySite has the sites with a level above 0. It is nil before the first update.
 	loadsBySite atomic.Pointer[map[string]siteLoad]
 
@@ -63,7 +63,7 @@ func (n *Node) monitorLoad(ctx context.Context) {
 	}
 }
 
-// updateControllers takes the median backlog as the node's, so that one site that is stuck degrades no other.
+// updateControllers takes medians of the sites' backlogs, so that one site that is stuck degrades no other.
 func (m *loadMonitor) updateControllers(now time.Duration, current *directory) {
 	var backlogs []time.Duration
 	previous := m.siteControllers
@@ -71,16 +71,26 @@ func (m *loadMonitor) updateControllers(now time.Duration, current *directory) {
 	for site, group := range current.groups {
 		controller, backlog := previous[site], group.GetApplyBacklog(now)
 		controller.Update(load.NewSiteSample(backlog))
-		if m.siteControllers[site] = controller; backlog > 0 {
-			backlogs = append(backlogs, backlog)
-		}
+		m.siteControllers[site], backlogs = controller, append(backlogs, backlog)
 	}
-	sample := load.Sample{Occupancy: m.scheduler.TakeOccupancy(), Delay: m.liveQueue.GetDelay(now)}
-	if slices.Sort(backlogs); len(backlogs) > 0 {
-		sample.Delay = max(sample.Delay, backlogs[(len(backlogs)-1)/2])
+	slices.Sort(backlogs)
+	// A node with fewer sites than slots can be saturated although slots are free.
+	typicalSite := load.NewSiteSample(getLowerMedian(backlogs))
+	idleCount, _ := slices.BinarySearch(backlogs, 1)
+	sample := load.Sample{
+		Occupancy: max(m.scheduler.TakeOccupancy(), typicalSite.Occupancy),
+		Delay:     max(m.liveQueue.GetDelay(now), getLowerMedian(backlogs[idleCount:])),
 	}
 	m.controller.Update(sample)
 	m.isBusy.Store(m.controller.GetLevel() > 0 || sample.IsSaturated())
+	m.areSitesSaturated.Store(typicalSite.IsSaturated())
+}
+
+func getLowerMedian(sorted []time.Duration) time.Duration {
+	if len(sorted) == 0 {
+		return 0
+	}
+	return sorted[(len(sorted)-1)/2]
 }
 
 func (m *loadMonitor) publishLoads(current *directory) {
@@ -125,7 +135,10 @@ func (m *loadMonitor) proposeByPriority(command []byte, propose func(command []b
 // releaseCommands runs until ctx ends.
 func (m *loadMonitor) releaseCommands(ctx context.Context) {
 	for clock.Sleep(ctx, load.ReleaseInterval) {
-		now, freeBytes := clock.Now(), m.scheduler.CountUncontendedSlots()*load.ReleaseBytesPerSlot
+		now, freeBytes := clock.Now(), 0
+		if !m.areSitesSaturated.Load() {
+			freeBytes = m.scheduler.CountUncontendedSlots() * load.ReleaseBytesPerSlot
+		}
 		m.backfillQueue.Release(now, m.liveQueue.Release(now, freeBytes))
 	}
 }

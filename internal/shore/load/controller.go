@@ -3,6 +3,7 @@
 package load
 
 import (
+	"math"
 	"time"
 
 	"twinsync.example/twinsync/internal/link"
@@ -23,6 +24,14 @@ const (
 	maxDelay, maxDelayError = 100 * time.Millisecond, 3
 	// responseTime is how long the stages before shedding take to show: the time until each lane's next frame.
 	responseTime = 8 * time.Second
+	// Beyond staleDelay, High is stale until the backlog has drained. The level then rises by staleGain stages per
+	// second at least, through every stage.
+	staleDelay, staleGain = 1500 * time.Millisecond, 1
+	// Lanes answer a falling level seconds late, so its fall can bring the overload back. Each such relapse, after a
+	// fall of minRelapseFall stages, multiplies the time that further ones take by relapseFactor, up to maxSlowdown.
+	// That factor halves in each slowdownHalfLife.
+	minRelapseFall, relapseFactor, maxSlowdown = 0.25, 8, 32
+	slowdownHalfLife                           = 30 * time.Second
 )
 
 // getDelayGain returns the stages per second by which each unit of the delay's error raises the level. Each change of a
@@ -54,8 +63,10 @@ type Controller struct {
 	stage float64
 	// occupancy and delay, in seconds, are smoothed.
 	occupancy, delay float64
-	// timeAtShedding is how long the level has been at the start of link.StageShedLow or above.
+	// timeAtShedding is how long the level has been within a stage of link.StageShedLow, or above.
 	timeAtShedding time.Duration
+	// peakStage is the stage after the last rise that a delay has caused. slowdown counts from 1 on.
+	peakStage, slowdown float64
 }
 
 // Update takes the next sample. It counts as one Interval however late it is, so a pause of the process adds nothing.
@@ -65,27 +76,50 @@ func (c *Controller) Update(sample Sample) {
 	isDraining := sample.Delay.Seconds() < c.delay
 	c.occupancy += (sample.Occupancy - c.occupancy) * weight
 	c.delay += (sample.Delay.Seconds() - c.delay) * weight
-	if c.timeAtShedding += Interval; c.stage < float64(link.StageShedLow) {
+	if c.timeAtShedding += Interval; c.stage < float64(link.StageShedLow-1) {
 		c.timeAtShedding = 0
 	}
-	excess, delayGain := c.occupancy-targetOccupancy, getDelayGain(link.LoadStage(c.stage))
+	c.slowdown *= math.Exp2(-float64(Interval) / float64(slowdownHalfLife))
+	excess := c.occupancy - targetOccupancy
 	delayError := min(float64(sample.Delay)/float64(maxDelay)-1, maxDelayError)
+	rate := getDelayGain(link.LoadStage(c.stage)) * delayError
 	if excess > 0 {
 		c.raise(occupancyGain*excess, link.StageDecimateLow)
 	}
 	switch {
 	case excess < 0 && (!sample.IsSaturated() || delayError <= 0):
 		// The square makes the level creep up to the limit, and drop quickly once the load has gone.
-		c.stage = max(c.stage-excess*excess*Interval.Seconds(), 0)
+		c.lower(excess * excess)
+	case excess >= 0 && sample.Delay > staleDelay:
+		c.degradeLanes(max(rate, staleGain), link.LoadStageCount)
 	case delayError <= 0 || isDraining:
 	case excess < 0:
 		// This may be the start of an overload, which the smoothing would show a second late, or only a burst.
-		c.raise(delayGain*delayError, link.StageDecimateLow)
+		c.raise(rate, link.StageDecimateLow)
 	case c.timeAtShedding < responseTime:
-		c.raise(delayGain*delayError, link.StageShedLow)
+		c.degradeLanes(rate, link.StageShedLow)
 	default:
-		c.raise(delayGain*delayError, link.LoadStageCount)
+		c.degradeLanes(rate, link.LoadStageCount)
 	}
+}
+
+// degradeLanes is raise for an overload that delays entries.
+func (c *Controller) degradeLanes(rate float64, limit link.LoadStage) {
+	if c.stage < c.peakStage-minRelapseFall {
+		c.slowdown = min(max(c.slowdown, 1)*relapseFactor, maxSlowdown)
+	}
+	c.raise(rate, limit)
+	c.peakStage = c.stage
+}
+
+// lower subtracts one Interval at rate stages per second.
+func (c *Controller) lower(rate float64) {
+	if c.stage > float64(link.StageDecimateLow) {
+		rate /= max(c.slowdown, 1)
+	} else if c.stage < float64(link.StageLengthenFrames) {
+		c.peakStage = 0
+	}
+	c.stage = max(c.stage-rate*Interval.Seconds(), 0)
 }
 
 // raise adds one Interval at rate stages per second, up to the start of limit.

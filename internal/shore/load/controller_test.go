@@ -14,7 +14,9 @@ type testTwin struct {
 	// backfillShare falls at once, and doubles in 1.5 s, as at a gateway.
 	backfillShare float64
 	backlog       time.Duration
-	levels        []link.LoadLevel
+	// laneDelay is the further time until a lane follows a falling level.
+	laneDelay time.Duration
+	levels    []link.LoadLevel
 }
 
 // run returns the highest level and the longest backlog of the next duration.
@@ -22,6 +24,7 @@ func (w *testTwin) run(duration time.Duration) (maxLevel link.LoadLevel, maxBack
 	for range duration / Interval {
 		w.levels = append(w.levels, w.GetLevel())
 		level := w.levels[max(len(w.levels)-int(time.Second/Interval), 0)]
+		level = max(level, w.levels[max(len(w.levels)-1-int(w.laneDelay/Interval), 0)])
 		remaining := (1 - 0.8*level.GetProgress(link.StageDecimateNormal)) *
 			(1 - level.GetProgress(link.StageShedNormal))
 		w.backfillShare = min(max(1.05*w.backfillShare, 0.01), level.GetBackfillShare())
@@ -51,7 +54,7 @@ func TestLevelSettlesAtTheFirstStageThatEndsTheOverload(t *testing.T) {
 			t.Errorf("%+v: the level reached %d, and the backlog %v", item, level, backlog)
 		}
 		w.highWork, w.otherWork, w.backfillWork = 0.05, 0.2, 0
-		if w.run(30 * time.Second); w.GetLevel() != 0 {
+		if w.run(time.Minute); w.GetLevel() != 0 {
 			t.Errorf("%+v: the level is %d after the load has ended; expected 0", item, w.GetLevel())
 		}
 	}
@@ -67,5 +70,20 @@ func TestBurstOfEachScanDegradesNoLane(t *testing.T) {
 		if c.Update(sample); c.GetLevel() > link.StageDecimateLow.GetStart() {
 			t.Fatalf("the level is %d after %d samples", c.GetLevel(), index+1)
 		}
+	}
+}
+
+func TestLevelStopsOscillatingAlthoughLanesFollowItLate(t *testing.T) {
+	w := testTwin{highWork: 0.05, otherWork: 1.6, laneDelay: 12 * time.Second}
+	w.run(90 * time.Second)
+	if _, backlog := w.run(10 * time.Minute); backlog > 3*maxDelay {
+		t.Errorf("the backlog reached %v under a constant load", backlog)
+	}
+}
+
+func TestBacklogThatMakesHighStaleShedsAtOnce(t *testing.T) {
+	w := testTwin{highWork: 0.3, otherWork: 2.9}
+	if w.run(15 * time.Second); w.backlog > maxDelay {
+		t.Errorf("the backlog is %v after 15 s", w.backlog)
 	}
 }
