@@ -56,7 +56,7 @@ func (c *Core) reallocate(now time.Duration) {
 	}
 	input.IsHolding, input.AgeExcess = c.sender.IsHolding(), c.sender.GetAgeExcess(now)
 	input.UnusedShare = c.tickMeter.unusedShare
-	input.IsMetered, input.ShoreLoad = c.sender.IsMetered(), c.sender.GetLoadLevel(now)
+	input.IsMetered, input.ShoreLoad = c.sender.IsMetered(), c.sender.GetShoreLoad(now).Level
 	input.SavesBytes = input.IsMetered || c.isBackfillLimitedByLink()
 	for priority := range input.Lanes {
 		input.Lanes[priority] = input.Lanes[priority][:0]

@@ -34,10 +34,11 @@ type backfillAccount struct {
 // grantBackfill fills the window with grants to the devices that have backfill, in turn.
 func (c *Core) grantBackfill(now time.Duration) {
 	isPending := slices.ContainsFunc(c.devices, func(d *device) bool { return d.status.BackfillPending > 0 })
-	share := c.backfillRamp.update(now, c.allocatorInput.ShoreLoad.GetBackfillShare(),
+	maxShare := c.sender.GetShoreLoad(now).BackfillShare
+	share := c.backfillRamp.update(now, maxShare,
 		isPending && !c.allocation.IsDegraded || c.sender.GetBacklog(now, link.Backfill) > 0)
 	c.sender.SetMaxBackfillRate(share * c.getBackfillSampleRate() * c.backfillMeter.getSampleSize())
-	if c.allocation.IsDegraded || !c.sender.AllowsBackfill() || c.allocatorInput.ShoreLoad.GetBackfillShare() == 0 {
+	if c.allocation.IsDegraded || !c.sender.AllowsBackfill() || maxShare == 0 {
 		// Frames for unused credit would wait here until their devices give them up.
 		for _, d := range c.devices {
 			d.backfill.credit = min(d.backfill.credit, d.backfill.usedBytes)

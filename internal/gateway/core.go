@@ -153,7 +153,7 @@ func (c *Core) closeConnection(d *device, reason error) {
 
 // answerLinkQuery reports no devices to one whose Hello could be refused, so that it stays where it is served.
 func (c *Core) answerLinkQuery(now time.Duration, d *device, query *lan.LinkQuery) {
-	switch level := c.sender.GetLoadLevel(now); {
+	switch level := c.sender.GetShoreLoad(now).Level; {
 	case query.HasLateFrames:
 		c.sender.RequestTrial()
 	case query.IsStarved && level <= link.StageShedLow.GetStart():

@@ -88,8 +88,9 @@ func TestOneLoadedReplicaDegradesLanesOnlyWhileTheSiteNeedsIt(t *testing.T) {
 	s := newTestSite(t, makeConditions(4000), 1, loadedDeviceCount)
 	s.shore.Loads[1].Level = link.StageShedLow.GetStart()
 	s.run(10 * time.Second)
-	if counts := s.countDecimated(); counts != [3]int{} {
-		t.Errorf("%v lanes are decimated although two replicas are idle", counts)
+	if counts, allocation := s.countDecimated(), s.cores[0].allocation; counts != [3]int{} || !allocation.AllowsLeases ||
+		allocation.Schedules[schema.High].Interval > 0 {
+		t.Errorf("%v lanes are decimated, and the allocation is %+v, although two replicas are idle", counts, allocation)
 	}
 	s.shore.Kill(s.now, 2)
 	s.run(10 * time.Second)
@@ -116,8 +117,9 @@ func TestBackfillFollowsShoreLoadWithoutAFloor(t *testing.T) {
 		minShare, maxShare float64
 	}{
 		{[...]link.Load{slow, {}, {}}, 0.01, 0.05},
-		{[...]link.Load{{}, {}, stopped}, 0, 0.005},
-		// A replica that is not ready may never catch up.
+		{[...]link.Load{{}, stopped, stopped}, 0, 0.005},
+		// One replica may never catch up.
+		{[...]link.Load{{}, {}, stopped}, 0.01, 0.03},
 		{[...]link.Load{{}, {}, late}, 0.1, 0.3},
 		{[3]link.Load{}, 0.9, 1.1},
 	} {

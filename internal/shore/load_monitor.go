@@ -63,7 +63,6 @@ func (n *Node) monitorLoad(ctx context.Context) {
 	}
 }
 
-// updateControllers takes medians of the sites' backlogs, so that one site that is stuck degrades no other.
 func (m *loadMonitor) updateControllers(now time.Duration, current *directory) {
 	var backlogs []time.Duration
 	previous := m.siteControllers
@@ -73,24 +72,11 @@ func (m *loadMonitor) updateControllers(now time.Duration, current *directory) {
 		controller.Update(load.NewSiteSample(backlog))
 		m.siteControllers[site], backlogs = controller, append(backlogs, backlog)
 	}
-	slices.Sort(backlogs)
-	// A node with fewer sites than slots can be saturated although slots are free.
-	typicalSite := load.NewSiteSample(getLowerMedian(backlogs))
-	idleCount, _ := slices.BinarySearch(backlogs, 1)
-	sample := load.Sample{
-		Occupancy: max(m.scheduler.TakeOccupancy(), typicalSite.Occupancy),
-		Delay:     max(m.liveQueue.GetDelay(now), getLowerMedian(backlogs[idleCount:])),
-	}
+	sample, areSitesSaturated := load.NewNodeSample(m.scheduler.TakeOccupancy(), backlogs)
+	sample.Delay = max(sample.Delay, m.liveQueue.GetDelay(now))
 	m.controller.Update(sample)
 	m.isBusy.Store(m.controller.GetLevel() > 0 || sample.IsSaturated())
-	m.areSitesSaturated.Store(typicalSite.IsSaturated())
-}
-
-func getLowerMedian(sorted []time.Duration) time.Duration {
-	if len(sorted) == 0 {
-		return 0
-	}
-	return sorted[(len(sorted)-1)/2]
+	m.areSitesSaturated.Store(areSitesSaturated)
 }
 
 func (m *loadMonitor) publishLoads(current *directory) {

@@ -10,24 +10,37 @@ import (
 // loadLevelLifetime outlasts the interval between the probes of a path without traffic.
 const loadLevelLifetime = 10 * time.Second
 
-// GetLoadLevel returns what shore asks the site to give up. Two replicas serve a site, so only a level that they both
-// need degrades a lane. One alone can stop backfill and lengthen frames. If it is not even ready, it may never be, and
-// only slows backfill.
-func (s *Sender) GetLoadLevel(now time.Duration) link.LoadLevel {
-	var readyLevels []link.LoadLevel
-	var highest link.LoadLevel
+// One replica's shortage can last for ever, so it only slows backfill to these shares. It has readers while it is ready.
+const minReadyBackfillShare, minUnreadyBackfillShare = 1.0 / 64, 1.0 / 6
+
+// ShoreLoad is what the replicas ask the site to give up.
+type ShoreLoad struct {
+	// Level is that of the two replicas which serve the site.
+	Level link.LoadLevel
+	// BackfillShare is that of Level, or less for the third replica.
+	BackfillShare float64
+}
+
+// GetShoreLoad combines the levels of the replicas that were heard lately.
+func (s *Sender) GetShoreLoad(now time.Duration) ShoreLoad {
+	var levels, readyLevels []link.LoadLevel
+	load := ShoreLoad{BackfillShare: 1}
 	for _, item := range s.active.paths {
 		if item.progressTime == 0 || now-item.progressTime > loadLevelLifetime {
 			continue
 		}
-		if highest = max(highest, item.replica.Level); item.isHealthy(now) {
-			readyLevels = append(readyLevels, item.replica.Level)
+		level, minShare := item.replica.Level, minUnreadyBackfillShare
+		if levels = append(levels, level); item.isHealthy(now) {
+			readyLevels, minShare = append(readyLevels, level), minReadyBackfillShare
 		}
+		load.BackfillShare = min(load.BackfillShare, max(level.GetBackfillShare(), minShare))
 	}
-	if highest == 0 || len(readyLevels) < 2 {
-		return highest
+	if len(readyLevels) >= 2 {
+		levels = readyLevels
 	}
-	slices.Sort(readyLevels)
-	return max(readyLevels[1], min(slices.Max(readyLevels), link.StageDecimateLow.GetStart()),
-		min(highest, link.StageStopBackfill.GetStart()/2))
+	if slices.Sort(levels); len(levels) > 0 {
+		load.Level = levels[min(1, len(levels)-1)]
+	}
+	load.BackfillShare = min(load.BackfillShare, load.Level.GetBackfillShare())
+	return load
 }

@@ -46,17 +46,6 @@ func getDelayGain(stage link.LoadStage) float64 {
 	return 0.05
 }
 
-// Sample describes the last Interval.
-type Sample struct {
-	// Occupancy is the share of the capacity to apply entries that was in use, from 0 to 1.
-	Occupancy float64
-	// Delay is how long committed entries now wait to be applied.
-	Delay time.Duration
-}
-
-// IsSaturated reports whether the sample is above the target.
-func (s Sample) IsSaturated() bool { return s.Occupancy > targetOccupancy }
-
 // Controller holds the level at which the occupancy stays at its target. The zero value has level 0.
 type Controller struct {
 	// stage is the level in stages.
@@ -129,11 +118,3 @@ func (c *Controller) raise(rate float64, limit link.LoadStage) {
 
 // GetLevel returns the level as of the last Update.
 func (c *Controller) GetLevel() link.LoadLevel { return link.LoadLevel(c.stage * link.LevelsPerStage) }
-
-// siteBacklogLimit is the backlog at which one site counts as fully occupied, although other cores may be idle.
-const siteBacklogLimit = 300 * time.Millisecond
-
-// NewSiteSample returns the Sample of one site whose oldest unapplied entry has waited for backlog.
-func NewSiteSample(backlog time.Duration) Sample {
-	return Sample{Occupancy: min(float64(backlog)/float64(siteBacklogLimit), 1), Delay: backlog - siteBacklogLimit}
-}
