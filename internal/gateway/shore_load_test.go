@@ -87,10 +87,10 @@ func TestOneLoadedReplicaDegradesLanesOnlyWhileTheSiteNeedsIt(t *testing.T) {
 	t.Parallel()
 	s := newTestSite(t, makeConditions(4000), 1, loadedDeviceCount)
 	s.shore.Loads[1].Level = link.StageShedLow.GetStart()
-	s.run(10 * time.Second)
-	if counts, allocation := s.countDecimated(), s.cores[0].allocation; counts != [3]int{} || !allocation.AllowsLeases ||
-		allocation.Schedules[schema.High].Interval > 0 {
-		t.Errorf("%v lanes are decimated, and the allocation is %+v, although two replicas are idle", counts, allocation)
+	s.run(2 * time.Minute)
+	if result := s.cores[0].allocation; s.changeCount > 0 || !result.AllowsLeases ||
+		result.Schedules[schema.High].Interval > 0 {
+		t.Errorf("%d steps have changed, and the allocation is %+v, with two idle replicas", s.changeCount, result)
 	}
 	s.shore.Kill(s.now, 2)
 	s.run(10 * time.Second)

@@ -48,7 +48,7 @@ func TestProposalAfterARestoreHasTheRetentionOfTheBackup(t *testing.T) {
 		Topology: config.Topology{Generation: 10, Sites: []config.Site{{Name: "known"}}}, Retention: time.Hour,
 	}
 	db := expect.Must(pebble.Open("store", &pebble.Options{FS: vfs.NewMem()}))
-	defer db.Close()
+	t.Cleanup(func() { expect.NoError(t, db.Close()) })
 	machine := NewMachine("known", store.Store{DB: db, Prefix: []byte("site/")}, twin.Options{
 		Retention: time.Hour, RetentionSource: NewRetentionSource(settings, "known"),
 	}, slog.New(slog.DiscardHandler))

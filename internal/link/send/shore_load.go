@@ -10,7 +10,7 @@ import (
 // loadLevelLifetime outlasts the interval between the probes of a path without traffic.
 const loadLevelLifetime = 10 * time.Second
 
-// One replica's shortage can last for ever, so it only slows backfill to these shares. It has readers while it is ready.
+// One replica's shortage can last for ever, so it only slows backfill to these shares. A ready one has readers.
 const minReadyBackfillShare, minUnreadyBackfillShare = 1.0 / 64, 1.0 / 6
 
 // ShoreLoad is what the replicas ask the site to give up.
@@ -30,7 +30,8 @@ func (s *Sender) GetShoreLoad(now time.Duration) ShoreLoad {
 			continue
 		}
 		level, minShare := item.replica.Level, minUnreadyBackfillShare
-		if levels = append(levels, level); item.isHealthy(now) {
+		// A lost probe must not leave the site to the level of a busy replica.
+		if levels = append(levels, level); item.replica.Ready && !item.isSilent(now-redialDelay) {
 			readyLevels, minShare = append(readyLevels, level), minReadyBackfillShare
 		}
 		load.BackfillShare = min(load.BackfillShare, max(level.GetBackfillShare(), minShare))

@@ -6,7 +6,8 @@ import (
 )
 
 func TestNodeWithOneLaggingSiteIsSaturatedAlthoughSlotsAreFree(t *testing.T) {
-	if sample, areSaturated := NewNodeSample(0.3, []time.Duration{time.Second}); !sample.IsSaturated() || !areSaturated {
+	sample, areSaturated := NewNodeSample(0.3, []time.Duration{time.Second})
+	if !sample.IsSaturated() || !areSaturated {
 		t.Errorf("the sample is %+v, and areSitesSaturated %v", sample, areSaturated)
 	}
 }

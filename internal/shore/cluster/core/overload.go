@@ -8,8 +8,8 @@ const (
 	overloadTolerance = 500 * time.Millisecond
 	// overloadMemory spans the pauses between the bursts of one overload.
 	overloadMemory = 10 * time.Second
-	// overloadEntryInterval separates a site's entries. A busy site otherwise makes more of them than one apply job takes
-	// in the time that it waits for its turn, and so falls behind without end.
+	// overloadEntryInterval separates a site's entries. A busy site otherwise makes more of them than one apply job
+	// takes in the time that it waits for its turn, and so falls behind without end.
 	overloadEntryInterval = 50 * time.Millisecond
 	// maxLateLagMs is the lag up to which a replica that is not ready still asks for data.
 	maxLateLagMs = 5000
