@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -43,6 +44,10 @@ type Follower[Request, Message any] struct {
 	searchCount int
 	// order holds the nodes in the order of their next attempts. It is nil unless the last attempt has failed.
 	order []int
+	// refusing holds the nodes that have ended a stream since the last message, in the order of their first failure.
+	refusing []int
+	// hasTimedOut means that silence has ended the last call of Receive.
+	hasTimedOut bool
 	// attempts holds the open streams by node. All continue after the last message that was handled.
 	attempts map[int]*attempt[Message]
 	events   chan streamEvent[Message]
@@ -82,8 +87,9 @@ func (f *Follower[Request, Message]) closeAttempt(closed *attempt[Message]) {
 	delete(f.attempts, closed.index)
 }
 
-// openAttempt sends request to the next node, in place of any earlier request to it.
-func (f *Follower[Request, Message]) openAttempt(
+// openAttempts sends request to the next node, and returns that attempt. While nodes are silent, it also repeats one that
+// has refused, which may have been electing a leader, and would otherwise wait for a timeout on each of them.
+func (f *Follower[Request, Message]) openAttempts(
 	ctx context.Context, request *Request, handle func(*Message) error,
 ) *attempt[Message] {
 	if f.attempts == nil {
@@ -93,6 +99,19 @@ func (f *Follower[Request, Message]) openAttempt(
 	if f.order != nil {
 		index = f.order[0]
 	}
+	next := f.openAttempt(ctx, index, request, handle)
+	position := slices.IndexFunc(f.refusing, func(other int) bool { return f.attempts[other] == nil })
+	if f.IsHedged && f.hasTimedOut && position >= 0 {
+		f.openAttempt(ctx, f.refusing[position], request, handle)
+	}
+	f.hasTimedOut = false
+	return next
+}
+
+// openAttempt sends request to the node at index, in place of any earlier request to it.
+func (f *Follower[Request, Message]) openAttempt(
+	ctx context.Context, index int, request *Request, handle func(*Message) error,
+) *attempt[Message] {
 	if previous := f.attempts[index]; previous != nil {
 		f.closeAttempt(previous)
 	}
@@ -136,13 +155,13 @@ func (f *Follower[Request, Message]) Receive(ctx context.Context, request *Reque
 	timeout := f.Timeout << min(f.timeoutCount/nodeCount, maxTimeoutDoublings)
 	watchdog := time.NewTimer(timeout + StartRoundTripCount*f.Pool.GetLongestRoundTrip())
 	defer watchdog.Stop()
-	for current := f.openAttempt(ctx, request, handle); ctx.Err() == nil; {
+	for current := f.openAttempts(ctx, request, handle); ctx.Err() == nil; {
 		var event streamEvent[Message]
 		select {
 		case <-ctx.Done():
 			continue
 		case <-watchdog.C:
-			if f.timeoutCount++; !f.IsHedged {
+			if f.timeoutCount, f.hasTimedOut = f.timeoutCount+1, true; !f.IsHedged {
 				f.closeAttempt(current)
 			}
 			return f.recordFailure(current.index, fmt.Errorf("no message for %v", timeout))
@@ -151,6 +170,9 @@ func (f *Follower[Request, Message]) Receive(ctx context.Context, request *Reque
 		switch source := event.source; {
 		case f.attempts[source.index] != source:
 		case event.message == nil:
+			if !slices.Contains(f.refusing, source.index) {
+				f.refusing = append(f.refusing, source.index)
+			}
 			if f.closeAttempt(source); source == current {
 				return f.handleEnd(ctx, source.index, event.err)
 			}
@@ -177,7 +199,8 @@ func (f *Follower[Request, Message]) handleMessage(source *attempt[Message], mes
 		f.closeOtherAttempts(source)
 		f.Pool.preferred.Store(int32(source.index))
 	}
-	f.failureCount, f.timeoutCount, f.searchCount, f.order, source.hasMessage = 0, 0, 0, nil, true
+	f.failureCount, f.timeoutCount, f.searchCount, source.hasMessage = 0, 0, 0, true
+	f.order, f.refusing = nil, nil
 	err := source.handle(message)
 	if err != nil {
 		f.Close()
@@ -193,7 +216,7 @@ func (f *Follower[Request, Message]) handleEnd(ctx context.Context, index int, e
 	}
 	// The caller may now discard the state that the other streams continue.
 	f.Close()
-	f.order = nil
+	f.order, f.refusing = nil, nil
 	return cmp.Or(ctx.Err(), err)
 }
 

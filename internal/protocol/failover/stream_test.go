@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -72,6 +73,31 @@ func TestSilentStreamResumesWhileTheNextNodeIsSilentToo(t *testing.T) {
 		t.Errorf("Receive returned %v, expected %v", err, errFirstHandler)
 	}
 	expect.Equal(t, "the preferred node", follower.Pool.getPreferred(), 0)
+}
+
+func TestRefusingNodeIsRepeatedBeforeEverySilentOneHasTimedOut(t *testing.T) {
+	var requestCount atomic.Int32
+	staySilent := func(ctx context.Context, _ *subscribeStream) error {
+		<-ctx.Done()
+		return nil
+	}
+	follower := newHedgedFollower(t, func(ctx context.Context, stream *subscribeStream) error {
+		if requestCount.Add(1) == 1 {
+			return connect.NewError(connect.CodeUnavailable, errors.New("no leader"))
+		}
+		return errors.Join(stream.Send(&apiv1.SubscribeResponse{}), staySilent(ctx, stream))
+	}, staySilent, staySilent, staySilent)
+	errReceived := errors.New("a message has arrived")
+	var err error
+	for _, timeout := range []time.Duration{10 * time.Second, time.Millisecond, 10 * time.Second} {
+		follower.Timeout = timeout
+		err = follower.Receive(t.Context(), &apiv1.SubscribeRequest{}, func(*apiv1.SubscribeResponse) error {
+			return errReceived
+		})
+	}
+	if !errors.Is(err, errReceived) {
+		t.Errorf("the third call of Receive returned %v, expected %v", err, errReceived)
+	}
 }
 
 func TestRefusalEndsTheSilentStreams(t *testing.T) {
