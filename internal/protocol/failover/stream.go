@@ -87,8 +87,8 @@ func (f *Follower[Request, Message]) closeAttempt(closed *attempt[Message]) {
 	delete(f.attempts, closed.index)
 }
 
-// openAttempts sends request to the next node, and returns that attempt. While nodes are silent, it also repeats one that
-// has refused, which may have been electing a leader, and would otherwise wait for a timeout on each of them.
+// openAttempts sends request to the next node, and returns that attempt. While nodes are silent, it also repeats one
+// that has refused, which may have been electing a leader, and would otherwise wait for a timeout on each of them.
 func (f *Follower[Request, Message]) openAttempts(
 	ctx context.Context, request *Request, handle func(*Message) error,
 ) *attempt[Message] {
