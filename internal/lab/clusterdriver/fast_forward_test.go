@@ -1,7 +1,9 @@
 package clusterdriver
 
 import (
+	"encoding/binary"
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -172,6 +174,57 @@ func TestFastForwardOverwritesWhatNoPeerHasVerified(t *testing.T) {
 	s.start(absent)
 	s.checker.checkConvergence()
 	expect.Equal(t, "fast-forwards", s.getStatus(absent, site).FastForwardCount, 1)
+}
+
+// undoingMachine empties its store beyond the applied commands at its first entry, as the start of an epoch does.
+type undoingMachine struct {
+	*clustertest.Machine
+	store     store.Store
+	hasUndone bool
+}
+
+func (m *undoingMachine) Apply(entry core.Entry) error {
+	if !m.hasUndone {
+		m.hasUndone = true
+		start := binary.BigEndian.AppendUint64(m.store.NewKey(), m.GetState().CommandCount)
+		if err := m.store.DB.DeleteRange(start, store.GetPrefixEnd(m.store.Prefix), pebble.Sync); err != nil {
+			return err
+		}
+	}
+	return m.Machine.Apply(entry)
+}
+
+func TestFastForwardRestoresWhatAnInterruptedReplayHasUndone(t *testing.T) {
+	s := newSimulation(t, 1, 3, clustertest.NewSite(site, 0, 1, 2))
+	useOneSnapshot := func(options *core.Options) {
+		enableFastForward(options)
+		options.SnapshotInterval = time.Hour
+	}
+	s.editOptions = useOneSnapshot
+	s.start(s.hosts...)
+	s.waitForConvergence()
+	h := s.hosts[2]
+	for range 8 {
+		s.hosts[0].driver.Propose(s.getLocalTime(s.hosts[0]), site, make([]byte, 300<<10))
+		s.run(time.Second)
+	}
+	s.kill(h)
+	var machine *undoingMachine
+	s.hasWorkload = false
+	s.editOptions = func(options *core.Options) {
+		options.NewStateMachine = func(_ string, opened store.Store) core.StateMachine {
+			machine = &undoingMachine{Machine: clustertest.NewMachine(opened), store: opened}
+			return machine
+		}
+		options.MinFastForwardBytes = math.MaxInt64
+	}
+	h.jobLatencies = map[core.JobKind]time.Duration{core.JobApply: 200 * time.Millisecond}
+	s.start(h)
+	s.runUntil("the replay began", 5*time.Second, func() bool { return machine.hasUndone })
+	s.kill(h)
+	s.editOptions, h.jobLatencies = useOneSnapshot, nil
+	s.start(h)
+	s.checker.checkConvergence()
 }
 
 func TestReturningReplicaReplaysBesidePeersOfAnOlderRelease(t *testing.T) {

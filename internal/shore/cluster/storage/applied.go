@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -15,29 +16,52 @@ import (
 // applies entries.
 func (l *Log) MarkApplied(index uint64, active capability.Set) error {
 	if index <= l.markedIndex {
-		return nil
+		// An entry that is applied again can undo the writes of later ones.
+		l.replayedIndex = index
+		return l.disk.db.Set(l.getReplayedKey(), binary.AppendUvarint(nil, index), pebble.NoSync)
 	}
-	l.markedIndex = index
+	if l.replayedIndex != 0 {
+		l.replayedIndex = 0
+		if err := l.disk.db.Delete(l.getReplayedKey(), pebble.NoSync); err != nil {
+			return err
+		}
+	}
+	l.markedIndex, l.markedCapabilities = index, active
 	value := active.AppendTail(binary.AppendUvarint(nil, index))
 	return l.disk.db.Set(getSitePrefix(keyApplied, l.Site), value, pebble.NoSync)
+}
+
+func (l *Log) getReplayedKey() []byte { return append(getSitePrefix(keyApplied, l.Site), 'r') }
+
+// GetStoredIndex returns an index through which the store has the writes of every entry, of which none was undone. Like
+// MarkApplied, it belongs to the goroutine that applies entries.
+func (l *Log) GetStoredIndex() uint64 {
+	if !l.markedCapabilities.Has(capability.FastForward) {
+		return l.Snapshot.Index // An earlier release can have begun a replay, and does not record that.
+	}
+	return max(cmp.Or(l.replayedIndex, l.markedIndex), l.Snapshot.Index+1) - 1
 }
 
 // ClearAppliedMark must accompany the discarding of a log, whose indexes another lineage uses again. It takes effect
 // with the disk's next write, and no MarkApplied may be running.
 func (l *Log) ClearAppliedMark() {
-	l.markedIndex = 0
+	l.markedIndex, l.replayedIndex, l.markedCapabilities = 0, 0, 0
 	l.disk.deletePrefix(getSitePrefix(keyApplied, l.Site))
 }
 
 // loadMarkedIndex fails if the store can have a format that this build lacks.
 func (l *Log) loadMarkedIndex() error {
-	return scanPrefix(l.disk.db, getSitePrefix(keyApplied, l.Site), nil, func(_, value []byte) (bool, error) {
+	return scanPrefix(l.disk.db, getSitePrefix(keyApplied, l.Site), nil, func(suffix, value []byte) (bool, error) {
 		reader := wire.NewReader(value)
-		l.markedIndex = reader.ReadUvarint()
-		if err := l.disk.capabilities.CheckActive(capability.ReadTail(reader)); err != nil {
+		if len(suffix) > 0 {
+			l.replayedIndex = reader.ReadUvarint()
+			return false, reader.Finish()
+		}
+		l.markedIndex, l.markedCapabilities = reader.ReadUvarint(), capability.ReadTail(reader)
+		if err := l.disk.capabilities.CheckActive(l.markedCapabilities); err != nil {
 			return false, fmt.Errorf("site %s: %w", l.Site, err)
 		}
-		return false, reader.Finish()
+		return true, reader.Finish()
 	})
 }
 

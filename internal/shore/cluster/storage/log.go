@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/protocol/capability"
 )
 
 const (
@@ -39,7 +40,10 @@ type Log struct {
 	durableIndex, sealedIndex uint64
 	changed, isWriting        bool
 	// markedIndex is that of the highest MarkApplied so far, which can exceed the stored commit index.
-	markedIndex     uint64
+	markedIndex        uint64
+	markedCapabilities capability.Set
+	// replayedIndex is that of the last MarkApplied unless that has raised markedIndex, and otherwise 0.
+	replayedIndex   uint64
 	isStoreDisabled atomic.Bool
 }
 

@@ -95,10 +95,6 @@ func (l *Log) StoreWrites(writes EntryWrites, agreement Agreement) error {
 	return errors.Join(err, batch.Close())
 }
 
-// GetStoredIndex returns an index through which the store has the writes of every entry. Like MarkApplied, it belongs
-// to the goroutine that applies entries.
-func (l *Log) GetStoredIndex() uint64 { return max(l.markedIndex, l.Snapshot.Index+1) - 1 }
-
 // GetApplicableIndex returns the index of the last entry that is both committed and durable.
 func (l *Log) GetApplicableIndex() uint64 { return min(l.Commit, l.durableIndex) }
 
