@@ -54,6 +54,7 @@ code, and no fix has confirmed them.
 | --- | --- |
 | 97000079 | Cluster time lags by 3 s and steps forward while a device is paused. The device then refuses a right timestamp as future, with a warning, so the reading goes to history only. Its new era seems to be unmapped yet, and `isFuture` adds no delay for the heartbeats that have waited. |
 | 98000000 of the clean stops' test | An extent of refused samples spans accepted rows, and damage takes rows of both kinds. The spool has only the count of the refused ones, so it reports a loss of refused samples at the accepted rows too. That gap lies between samples that lack nothing. It is uncertain, but the checker allows such a one only in a flood. An exact answer needs the indexes of the refused rows. |
+| 602662 of the alarms' test, in a few timings | Damage takes two rows between one that is dated an hour back and a right one. Their times can be any in that hour, so an uncertain `lost` gap lies between every two samples of the earlier runs. Setting `HasAcceptedSamples` for a range that spans an earlier run passed 21 timings and the ledger's tests. It was not kept: after a small step, it would hide lost rows among that run's regular samples. It also changes what `Apply` archives. `TestDamagedRowsAcrossAClockStepSplitNoSamplesOfAnEarlierRun` shows it. |
 
 Seed 99000002 of `TestCapacitiesWithPowerLossesUnderRandomFaults` has uncertain `lost` gaps between samples that lack nothing. It is not
 traced. It also fails if the spool keeps no dropped run, or 1,024 of them.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -245,6 +246,37 @@ func TestLostRowsWithEstimatedTimesSplitNoRegularSamples(t *testing.T) {
 		return 1000 < gap.ToMs && gap.ToMs <= 1020
 	}), false)
 	expect.Equal(t, "reason at 5 s", findGap(gaps, 5000).Reason, history.GapLost)
+}
+
+// Run 1 has regular rows from 1 s on. Its child writes a row an hour earlier, two that damage destroys, and one at 5 s.
+func TestDamagedRowsAcrossAClockStepSplitNoSamplesOfAnEarlierRun(t *testing.T) {
+	const firstMs, steppedMs, lastMs = modelStartMs + 1000, modelStartMs - 3_600_000, modelStartMs + 5000
+	var l Ledger
+	lists := []protocol.RunList{{SchemaHash: modelList.Hash}}
+	start, _ := l.AddRegistration(&protocol.Register{Runs: []protocol.Run{
+		{ID: 1, Number: 1, Lists: lists}, {ID: 2, ParentID: 1, Number: 2, FirstIndex: 3, Lists: lists},
+	}}, lastMs)
+	sampleTimesMs := map[uint64]int64{0: firstMs, 1: firstMs + 10, 2: firstMs + 20, 3: steppedMs, 6: lastMs}
+	for _, index := range slices.Sorted(maps.Keys(sampleTimesMs)) {
+		row := l.Locate(start, protocol.RowPosition{BootCount: 1 + min(index/3, 1), Index: index})
+		l.AddFrame(&Frame{
+			Frame: position.Frame{
+				Range: position.Range{Start: row, End: row.WithIndex(index + 1)}, IsBackfill: true, IsNominal: true,
+				FollowsLoss: index == 6,
+			},
+			Schema: modelList, Parameters: &schema.Parameters{}, Rows: newHighRow(sampleTimesMs[index]),
+		})
+	}
+	l.AddExtents(start, &protocol.Extents{Rows: rangeset.Range{Start: 4, End: 6}, List: []protocol.Extent{
+		{Start: 4, Ends: [3]uint64{6}, MinMs: steppedMs, MaxMs: lastMs, IsLost: true, IsUncertain: true},
+	}})
+	gaps := history.ListGaps(&modelList.Channels[0], slices.Sorted(maps.Values(sampleTimesMs)),
+		l.ListMissingTimes("fast", Lists{modelList.Hash: modelList}))
+	expect.Equal(t, "reason at 3 s", findGap(gaps, modelStartMs+3000).Reason, history.GapLost)
+	isSplit := slices.ContainsFunc(gaps, func(gap history.Gap) bool {
+		return firstMs < gap.ToMs && gap.ToMs <= firstMs+20 && gap.IsUncertain
+	})
+	expect.Failure(t, isSplit, "the first run has uncertain gaps: %+v", gaps)
 }
 
 // newHighRow returns a row of the high lane of modelList with a sample of its first channel.
