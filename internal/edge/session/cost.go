@@ -19,6 +19,8 @@ const (
 	eventSize = 3
 	// rateMemory is the time constant of the reported rates. A step of demand shows in them within two rows at 10 Hz.
 	rateMemory = 300 * time.Millisecond
+	// minSilenceMemory is the least time constant with which the rates of a lane decay once it has stopped writing.
+	minSilenceMemory = 2 * time.Second
 	// calibrationMemory is the span of frames that replaces the calibration. Shorter ones are too coarse by themselves.
 	calibrationMemory = time.Second
 	// fixedSizeMemory is how long a fixed size holds without a frame, and its time constant afterwards. Only a frame
@@ -142,6 +144,13 @@ func (e *costEstimator) getRecentSeconds(now time.Duration) float64 {
 	return max(e.seconds, (now - e.writtenAt).Seconds(), rateMemory.Seconds())
 }
 
+// getRecentActivity returns the recent sums, which decay once the lane has been silent for twice the time that they
+// cover. The end of an import would otherwise count as a rate for many minutes.
+func (e *costEstimator) getRecentActivity(now time.Duration) activity {
+	memory := max(e.seconds, minSilenceMemory.Seconds())
+	return activity{}.add(e.recent, math.Exp(min(2-(now-e.writtenAt).Seconds()/memory, 0)))
+}
+
 // predictDecimatedSize returns the uncalibrated bytes that replace the samples of rows. The error of a prediction
 // grows with the number of samples that it skips.
 func (e *costEstimator) predictDecimatedSize(rows activity, level uint8) float64 {
@@ -203,17 +212,17 @@ func (e *costEstimator) setGain(level uint8, gain, sampleSize float64) {
 
 // estimate fills in the costs of a lane whose unsent rows have the activity unsent.
 func (e *costEstimator) estimate(report *lan.LaneReport, now, maxInterval time.Duration, unsent activity) {
-	seconds := e.getRecentSeconds(now)
+	recent, seconds := e.getRecentActivity(now), e.getRecentSeconds(now)
 	recentDeviation, unsentDeviation := e.recent.getDeviation(), unsent.getDeviation()
 	for level := range report.TopLevel + 1 {
 		report.Levels[level] = lan.LevelCost{
-			Rate:    e.getSampleSize(recentDeviation, level) * e.recent.sampleCount / seconds,
+			Rate:    e.getSampleSize(recentDeviation, level) * recent.sampleCount / seconds,
 			Backlog: e.getSampleSize(unsentDeviation, level) * unsent.sampleCount,
 		}
 	}
 	report.RowRate, report.FrameOverhead = e.rowCount/seconds, codec.FrameOverhead
 	// A full buffer is sent without a request, so it can take several decimated frames to cover maxInterval.
 	frameCount := max(report.RowRate*maxInterval.Seconds()*float64(len(e.trends))/maxBufferedSampleCount, 1)
-	frameRows := activity{}.add(e.recent, maxInterval.Seconds()/seconds/frameCount)
+	frameRows := activity{}.add(recent, maxInterval.Seconds()/seconds/frameCount)
 	report.DecimatedSize = frameCount * e.decimatedGain * e.predictDecimatedSize(frameRows, report.TopLevel)
 }

@@ -35,3 +35,23 @@ func TestOnlyFramesWithCorrectionsChangeTheCostOfNarrowerLevels(t *testing.T) {
 		}
 	}
 }
+
+func TestEndedImportReportsNoRateAndASlowScanKeepsItsOwn(t *testing.T) {
+	getRate := func(rowCount int, period, silence time.Duration) float64 {
+		e, now := newCostEstimator(0, nil), time.Duration(0)
+		for range rowCount {
+			now += period
+			e.addRow(now, activity{sampleCount: 80})
+			e.fixedSize = 4
+		}
+		var report lan.LaneReport
+		e.estimate(&report, now+silence, 8*time.Second, activity{})
+		return report.Levels[0].Rate
+	}
+	if rate := getRate(10_000, 200*time.Microsecond, 30*time.Second); rate > 1 {
+		t.Errorf("30 s after an import the rate is %.0f bytes a second, expected at most 1", rate)
+	}
+	if rate := getRate(10, time.Minute, time.Minute); math.Abs(rate-80*4/60.0) > 0.01 {
+		t.Errorf("a scan per minute has a rate of %.2f bytes a second, expected 5.33", rate)
+	}
+}
