@@ -27,4 +27,6 @@ Virtual time charges no CPU time.
 
 Both runs had the same lags and the same shares of complete time. A real turbine has its own CPU, but a slower one, and its `high` lane waited for the same frame.
 
+On real processes, with three sites at once, devices were then at most 135 ms late, and [205 kbps met the minimum](../measurements/where-bytes-go-on-change.md#real-processes).
+
 Not built: a random start for each lane, which spreads the load but leaves each device's own pause.
