@@ -29,9 +29,9 @@ const (
 	staleDelay, staleGain = 1500 * time.Millisecond, 1
 	// Lanes answer a falling level seconds late, so its fall can bring the overload back. Each such relapse, after a
 	// fall of minRelapseFall stages, multiplies the time that further ones take by relapseFactor, up to maxSlowdown.
-	// That factor halves in each slowdownHalfLife.
+	// That factor halves in each slowdownHalfLife, and applies within slowdownRange stages of the relapse.
 	minRelapseFall, relapseFactor, maxSlowdown = 0.25, 8, 32
-	slowdownHalfLife                           = 30 * time.Second
+	slowdownHalfLife, slowdownRange            = 30 * time.Second, 1
 )
 
 // getDelayGain returns the stages per second by which each unit of the delay's error raises the level. Each change of a
@@ -55,7 +55,7 @@ type Controller struct {
 	// timeAtShedding is how long the level has been within a stage of link.StageShedLow, or above.
 	timeAtShedding time.Duration
 	// peakStage is the stage after the last rise that a delay has caused. slowdown counts from 1 on.
-	peakStage, slowdown float64
+	peakStage, relapseStage, slowdown float64
 }
 
 // Update takes the next sample. It counts as one Interval however late it is, so a pause of the process adds nothing.
@@ -95,7 +95,7 @@ func (c *Controller) Update(sample Sample) {
 // degradeLanes is raise for an overload that delays entries.
 func (c *Controller) degradeLanes(rate float64, limit link.LoadStage) {
 	if c.stage < c.peakStage-minRelapseFall {
-		c.slowdown = min(max(c.slowdown, 1)*relapseFactor, maxSlowdown)
+		c.relapseStage, c.slowdown = c.stage, min(max(c.slowdown, 1)*relapseFactor, maxSlowdown)
 	}
 	c.raise(rate, limit)
 	c.peakStage = c.stage
@@ -103,7 +103,7 @@ func (c *Controller) degradeLanes(rate float64, limit link.LoadStage) {
 
 // lower subtracts one Interval at rate stages per second.
 func (c *Controller) lower(rate float64) {
-	if c.stage > float64(link.StageDecimateLow) {
+	if c.stage > float64(link.StageDecimateLow) && math.Abs(c.stage-c.relapseStage) < slowdownRange {
 		rate /= max(c.slowdown, 1)
 	} else if c.stage < float64(link.StageLengthenFrames) {
 		c.peakStage = 0
