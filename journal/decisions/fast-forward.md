@@ -19,7 +19,7 @@ Only the last was built. The other figures are calculated, with `c` = 1.6, `A` =
 | Skip the digest during a replay | 22% less | The digests are chained, so the replayed writes would never be verified. |
 | Raft's snapshot, with the whole store | 85 s, measured on a wiped twin | It grows with the unsealed history. |
 | The peer's state, and the keys of its store that are newer | | Keys carry no log index, and each replica seals and expires by itself. |
-| **The peer's state, and the writes that its `Apply` has made meanwhile** | 14 s, measured | Chosen. |
+| **The peer's state, and the writes that its `Apply` has made meanwhile** | 14 to 34 s, measured | Chosen. |
 
 The [rules](../../docs/format/replication.md#fast-forward) leave Raft alone: the log catches up as before, and decides when the replica votes. The store gets
 exactly the writes of a replay, so it keeps its own sealed files. Every failure ends in the replay, so no part is ever sent again.
@@ -48,7 +48,7 @@ and differ only in this change. Each run checked 57 to 59 million live values an
 Seed 2's new run had a stall of all sites at 23 s, before the kill. The returning twin needed 2.3 to 3.5 core-seconds instead of 24 to 27.
 With the final build and a kill at 140 s, when every site has a snapshot, it was ready after 2.2 s (seed 6, one run).
 
-All 300 sites, with 20 subscribers and 1,000 point reads a second, on one machine of 32 cores. These runs ended once the twin was ready, so they
+All 300 sites, with 20 subscribers and 1,000 point reads a second, on one machine of 32 cores. The first three runs ended once the twin was ready, so they
 report no check. Both builds have a faster `Apply` than that of the 66 s, and the new one has further changes.
 
 | Build | Ready | Core-seconds of the returning twin | Log complete: half of the sites; the last | State adopted: half; the last | Core-seconds withheld in the run |
@@ -56,8 +56,20 @@ report no check. Both builds have a faster `Apply` than that of the 66 s, and th
 | Replay | 55.8 | 260 | 3.2; 5.1 | | 3 |
 | Fast-forward | 14.0 | 60 | 2.4; 4.6 | 8.5; 10.7 | 6 |
 | Fast-forward, on a busy host | 34.4 | 136 | 8.0; 14.0 | 19.9; 23.9 | 362 |
+| Fast-forward, killed at 130 s | 24.0 | 101 | 6.9; 11.4 | 18.0; 19.8 | 88 |
 
-About 835 MB of state crossed the network, for 130 to 145 sites. The others were replayed, because no site had a snapshot yet and their logs were small.
+In the runs killed at 52 s, 835 MB crossed the network for 130 to 145 sites. The others were replayed, because few had a snapshot yet and their logs were small.
+The last run moved 1.1 GB for 247 sites. It checked 539 million live values and all history, and none was wrong or missing. `high` was fresh for 98.9% of that run,
+and the longest blind time during the return was 1.2 s. No run of the replay has those two figures at this size.
+
+## What stands in the way of 16 s
+
+The target was met only in the run with a quiet host and few own snapshots. In the last run the log was complete 7 s later than in that one, and half of the states were adopted
+within the last 2 s. That was not profiled. The likely causes, none of which was tried:
+
+- The twin restores 1.1 GB of its own snapshots first, only to discard them.
+- Leaders send old entries at an eighth of their rate while the busy twin answers 100 ms late, and no state is adopted before its log.
+- All adoptions share the slots in turn, so they end together, and each state is older by then.
 
 ## Wrong guesses
 
@@ -77,3 +89,4 @@ With either limit, seed 602662 of the alarms' test failed for a while, with the 
 - The returning replica is a copy of one peer. If that one's memory is corrupt in a way that no digest has covered yet, the two later outvote the
   third. That was already so after a wiped disk.
 - A twin still reads its own snapshots at the start, for the fallback and for the horizons.
+- A small state on a thin link can take longer than its replay. An independent, model-made test on 8 Mbps had 4 to 9 s for 5,600 streams.
