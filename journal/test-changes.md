@@ -741,3 +741,8 @@ Each changed script shows its bug with a4617861, and passes with 52bb6bdb.
 | `consumer-sparkplug-restart-drops-removed-device` | It also counts the samples of `Former/n/int`. | Yes: its report expects them "as those of a removed channel", which go to that metric. | As strict for the removed device: each of its 150 timestamps must arrive. |
 | `operator-moved-device-copies-readings` | After a refusal that names the directory's owner, it empties the directory and writes again. | Yes: it took the right refusal for a failed set-up. | As strict: the same check, which would also find readings that were sent before the refusal. |
 | `operator-removed-site-is-never-scrubbed` | It damages a file that a backup lists, and not the first that it sees. | Yes: that one can have been replaced. | As strict: the same damage, timeout and check. |
+
+## A new timing for an expected failure
+
+`TestDamagedAcceptedRowsAmongRefusedOnesLeaveNoOtherLostGap` stopped failing when the link's timing changed, although its bug is open. It keeps the faults of seed
+98000000, and now draws its timing from 98000003. Eleven of 60 timings fail, all as the old one did at 21c5c010: 80 uncertain `lost` gaps of `wtg0001`. The check is unchanged.

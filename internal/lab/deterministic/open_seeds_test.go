@@ -39,7 +39,9 @@ func TestPausedDeviceAcceptsRightTimestampsAfterClusterTimeHasStepped(t *testing
 // which, so it reports an uncertain loss of refused samples for both.
 func TestDamagedAcceptedRowsAmongRefusedOnesLeaveNoOtherLostGap(t *testing.T) {
 	t.Parallel()
-	expectOnlyViolations(t, newAlarmOptions(98000000, addSortedCleanStops), "Reason:lost IsUncertain:true")
+	options := newAlarmOptions(98000000, addSortedCleanStops)
+	options.Seed = 98000003 // These faults show the bug in about one timing of five.
+	expectOnlyViolations(t, options, "Reason:lost IsUncertain:true")
 }
 
 func TestPowerLossesInAnOutageLeaveNoLostGapBetweenSavedRows(t *testing.T) {
