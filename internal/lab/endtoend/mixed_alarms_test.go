@@ -44,6 +44,7 @@ func TestAlarmsChangeOnlyOnceNoTwinRunsTheFormerRelease(t *testing.T) {
 	s := startSite(planned, deploy.DeviceGroup{})
 	f := &farm{operator: s.newOperator()}
 	s.startProducer(deviceNode, "speed").startStream(0)
+	s.waitUntilFresh(speedStream, "the start") // Rows that arrive as backfill would raise the alarm as late.
 	s.editRaisedRule("first", "critical")
 	s.stopNode(gatewayNode, syscall.SIGKILL)
 	s.waitForAlarms(`unacknowledged +link`)
