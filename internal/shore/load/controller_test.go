@@ -54,7 +54,7 @@ func TestLevelSettlesAtTheFirstStageThatEndsTheOverload(t *testing.T) {
 			t.Errorf("%+v: the level reached %d, and the backlog %v", item, level, backlog)
 		}
 		w.highWork, w.otherWork, w.backfillWork = 0.05, 0.2, 0
-		if w.run(time.Minute); w.GetLevel() != 0 {
+		if w.run(30 * time.Second); w.GetLevel() != 0 {
 			t.Errorf("%+v: the level is %d after the load has ended; expected 0", item, w.GetLevel())
 		}
 	}
