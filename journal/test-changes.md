@@ -746,3 +746,36 @@ Each changed script shows its bug with a4617861, and passes with 52bb6bdb.
 
 `TestDamagedAcceptedRowsAmongRefusedOnesLeaveNoOtherLostGap` stopped failing when the link's timing changed, although its bug is open. It keeps the faults of seed
 98000000, and now draws its timing from 98000003. Eleven of 60 timings fail, all as the old one did at 21c5c010: 80 uncertain `lost` gaps of `wtg0001`. The check is unchanged.
+
+## Changes after d63a2c44
+
+An independent, model-made review covered each commit up to 2d0be7b2 that rewrites lines of a test or of the harness. "By reading" means that the
+verdict rests on the diff alone. The reviewer wrote the one correction, which has had no second review.
+
+### Weaker
+
+| Commit | Change | Was the old test wrong? | Review |
+| --- | --- | --- | --- |
+| c60bb929 | `TestLevelSettlesAtTheFirstStageThatEndsTheOverload` allows 60 s instead of 30 s for the level's return to 0. | No. | Corrected: the limit is 30 s again. The slowest case takes 18 s. |
+| e3a55f90 | `TestRiseBetweenTwoSimilarErrorValuesIsNoIncrease` must pass. | No. | Stricter by itself, but its failure had justified the error value 999,999,999 in `TestSequencesOfZerosAndErrorValuesAddNoIncrease`. With the former 2,147,483,647, seeds 2, 7 and 19 of 60 still fail, and no expected failure showed that at 2d0be7b2. Not accepted. On real processes, 2^31, 2^32 - 1, 0 and the total give an increase of 4,294,967,895 ± 0. |
+| 7254e989 | With `frame-digests`, a difference in an idle device must show within 10 s, or 100 entries, instead of 2. | No. It is a [cost of the design](decisions/frame-digests.md). | Accepted. Without the capability the limit stays, the other kinds must still show in one entry, and three kinds are new. A digest without the audit fails, and so does a period of 100 s. |
+| 3baf47ee | The passing test of a table's `id` column is the expected failure `TestMachinesWithAnIDColumnShareNoChannel` again. | No, but its fix refused each export with a row number. | Accepted, by reading: the input is the same, and the README lists the bug. The test of mappings gains cases. |
+| c203a87a | Two tests of computed channels have their timing of d63a2c44 again, and a third limits its lag to 400 ms. | Yes: 3404f2ea had weakened them. | Stricter, by reading. The [four tests](#the-tests-of-computed-channels) that are weaker than before 3404f2ea remain so. |
+
+### As strict or stricter
+
+| Commit | Change | Was the old test wrong? | Review |
+| --- | --- | --- | --- |
+| 65baa65c, 96705b98 | Each simulated device has its own writer if the host has several threads, and next rows are generated after all due writes. | Yes: one device's encoder, or the generator, delayed the others, which separate machines do not. | As strict, by reading: the rows, their timestamps, the checks and the one write in doubt per device are the same. Devices write earlier, so a lag or a link rate from before these commits is not comparable with a later one. |
+| 2d0be7b2 | An expected failure draws its timing from seed 98000003. | It no longer showed its bug. | As strict: the former timing passes, and the new one fails with only the same kind of violation. |
+| 2fcfd9fb | The fixture commits the retention that a replica proposes, and the expected failure must pass. | Yes: it bypassed the proposer. | Another independent review found the change justified, and the wiring untested. `TestProposalAfterARestoreHasTheRetentionOfTheBackup` now covers that, and fails a proposer that ignores the backup. |
+| 659e5e57 | One overloaded replica must leave 1 to 3% of backfill instead of none. | Yes: one replica could stop backfill for good. | As strict, by reading: two such replicas have the former limit, and one must also leave leases and frame intervals alone. |
+| d49378f0 | One loaded replica must change no step in 2 minutes, instead of decimating nothing after 10 s. | Too lenient. | Stricter, by reading. |
+| 8ff63f20 | The expected failure of an old disk after a recovery must pass, and its set-up chooses the second voter. | No. | Stricter, by reading: the same faults, and it also checks the reason and the convergence. |
+| c28f4397, 2307d8da, e3a55f90, 50daa850, 1876d382, aaa6ba08 | Expected failures must pass, and some move. | No. | Stricter, by reading: they keep their inputs, and the limit of 70 s for `low` becomes 60 s. |
+| 69b78325, 70932501, 3404f2ea, 21516e0c, a30e6738, d6216333 | Nine fixed reproductions, and their libraries, leave CI. | No. | Each passes with e6fb91e1. CI has only their Go tests now. |
+| 1ca2b145 | Two tests leave with the design that they tested. | No. | By reading, d63a2c44 had neither. |
+| 8f843749 | `eval` codes held flags compactly. | No. | As strict, by reading: it follows the product, and still decodes and checks each frame. |
+| bba261c2, e0e93947 | The test of disputes in Sparkplug gains late changes. | No. | Stricter, by reading. |
+| 3d4a2273, 87d7cdc2, f837af43, 6975642d, 3e9efe9d, 28ff7b54, c4e649ce, 0c135a5e, 5bd5dcbf | Fixtures gain options that are off by default, follow new signatures, or move lines into helpers. | No. | As strict, by reading. |
+| cd198293, 3197b7ff, a0fd995e, 5b0f7a95, 5c8b725f | Lines are wrapped. | No. | As strict, by reading. |
