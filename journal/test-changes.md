@@ -749,7 +749,7 @@ Each changed script shows its bug with a4617861, and passes with 52bb6bdb.
 
 ## Changes after d63a2c44
 
-An independent, model-made review covered each commit up to 2d0be7b2 that rewrites lines of a test or of the harness. "By reading" means that the
+An independent, model-made review covered each commit up to f3f3c9d8 that rewrites lines of a test or of the harness. "By reading" means that the
 verdict rests on the diff alone. The reviewer wrote the one correction, which has had no second review.
 
 ### Weaker
@@ -768,6 +768,7 @@ verdict rests on the diff alone. The reviewer wrote the one correction, which ha
 | --- | --- | --- | --- |
 | 65baa65c, 96705b98 | Each simulated device has its own writer if the host has several threads, and next rows are generated after all due writes. | Yes: one device's encoder, or the generator, delayed the others, which separate machines do not. | As strict, by reading: the rows, their timestamps, the checks and the one write in doubt per device are the same. Devices write earlier, so a lag or a link rate from before these commits is not comparable with a later one. |
 | 2d0be7b2 | An expected failure draws its timing from seed 98000003. | It no longer showed its bug. | As strict: the former timing passes, and the new one fails with only the same kind of violation. |
+| f3f3c9d8 | `TestDashboardShowsDecimation` has 400 devices instead of 300. The test of alarms across releases waits for a fresh value before its first rule. | By its message, neither reached its precondition. The failures were not repeated. | As strict, by reading: the assertions are the same. The second no longer sets a rule during a device's first backfill, which it did only by a race. |
 | 2fcfd9fb | The fixture commits the retention that a replica proposes, and the expected failure must pass. | Yes: it bypassed the proposer. | Another independent review found the change justified, and the wiring untested. `TestProposalAfterARestoreHasTheRetentionOfTheBackup` now covers that, and fails a proposer that ignores the backup. |
 | 659e5e57 | One overloaded replica must leave 1 to 3% of backfill instead of none. | Yes: one replica could stop backfill for good. | As strict, by reading: two such replicas have the former limit, and one must also leave leases and frame intervals alone. |
 | d49378f0 | One loaded replica must change no step in 2 minutes, instead of decimating nothing after 10 s. | Too lenient. | Stricter, by reading. |
