@@ -55,19 +55,22 @@ func findChangeTime(previous *Settings, next Settings) time.Time {
 	if next.Revision == nil {
 		return time.Now().UTC()
 	}
-	number := next.Revision.Number
+	numbers := []uint64{next.Revision.Number}
 	if previous != nil {
 		isLater := func(ancestor uint64) bool { return ancestor > previous.Revision.GetNumber() }
 		if index := slices.IndexFunc(next.Revision.Ancestors, isLater); index >= 0 {
-			number = next.Revision.Ancestors[index]
+			numbers = slices.Concat(next.Revision.Ancestors[index:], numbers)
 		}
 	}
-	if rolloutTime, found := next.RolloutTimes[number]; found {
-		// Cluster time can be ahead of the clock that dates sessions.
-		return slices.MinFunc([]time.Time{rolloutTime, time.Now()}, time.Time.Compare).UTC()
+	// An ancestor can have been applied and never rolled out.
+	for _, number := range numbers {
+		if rolloutTime, found := next.RolloutTimes[number]; found {
+			// Cluster time can be ahead of the clock that dates sessions.
+			return slices.MinFunc([]time.Time{rolloutTime, time.Now()}, time.Time.Compare).UTC()
+		}
 	}
 	// A revision's number is the Unix time of its `apply` in milliseconds.
-	return time.UnixMilli(int64(number)).UTC()
+	return time.UnixMilli(int64(numbers[0])).UTC()
 }
 
 // RecordEndedSessions records in log which sessions a change from previous, which is nil at a start, to next ends. It

@@ -40,8 +40,11 @@ func TestLongerLifetimeRevivesNoSessionThatEndedBeforeItsRollout(t *testing.T) {
 	previous.OIDC.SessionLifetime = time.Second
 	next := Settings{newSettings(), &revision.Revision{}, map[uint64]time.Time{number: rolloutTime}}
 	next.Revision.Number = number
-	log := audit.NewMemoryLog()
-	expect.NoError(t, RecordEndedSessions(log, &previous, next))
-	expect.Equal(t, "the start of the last ended session",
-		log.GetScopeEnd(formatProviderScope(getProviderHash(next.OIDC))).Unix(), rolloutTime.Unix()-1)
+	for _, unpublishedNumbers := range [][]uint64{nil, {number - 2000, number - 1000}} {
+		next.Revision.Ancestors = unpublishedNumbers
+		log := audit.NewMemoryLog()
+		expect.NoError(t, RecordEndedSessions(log, &previous, next))
+		expect.Equal(t, "the start of the last ended session",
+			log.GetScopeEnd(formatProviderScope(getProviderHash(next.OIDC))).Unix(), rolloutTime.Unix()-1)
+	}
 }
