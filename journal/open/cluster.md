@@ -35,6 +35,12 @@ A client has seen an as-of time an hour ahead. For that hour, an earlier one bre
 time. `TestP4DeviceThatFollowedClocksAheadIsLiveOnceThatTimeHasPassed` shows that the device waits no longer than that, and
 `TestP4HoldsWhenARollbackUndoesClocksAhead` that the refused rows reach history.
 
+### Wrong wall clocks set a floor after a restore
+
+Seed 24 of `TestHeldFlagsUnderRandomFaults` has wall clocks that are 45 s ahead, and a cluster time that lags after `recover`. A device takes its wall clock for
+[a witness](../decisions/as-of-floor.md) that time was set back, and sends right timestamps to history only until the floor has passed. A run with right wall clocks and a
+real setback looks the same to it, and there the floor keeps P4. The seed passed until an unrelated byte shifted its timing. No fix was built.
+
 ### Others
 
 | Point | Reason |
