@@ -127,3 +127,18 @@ func TestWidenedChannelHasNoExtraFlagsAfterTheHoldingTimeout(t *testing.T) {
 		expect.Equal(t, "has extra flags", expectFlags(t, sent, &decoded) > 0, source.timeMs <= holdingTimeoutMs)
 	}
 }
+
+// A watch with require_measured is undetermined at each extra flag. The plain marks have none in such a frame.
+func TestWidenedFrameWithoutAHeldSampleHasNoExtraFlags(t *testing.T) {
+	source := newHeldSource(2, 0.5)
+	encoder, decoder := NewEncoder(source.channels, 1), NewDecoder(source.channels, 1)
+	encoder.AllowCompactMarks(true)
+	extraCount := 0
+	for ; source.timeMs < 30_000; source.heldProbability = 0 {
+		sent := source.readRows(20)
+		var decoded schema.RowTable
+		expect.Must(decoder.Decode(encoder.Encode(nil, sent, schema.Parameters{Level: 1}), &decoded))
+		extraCount = expectFlags(t, sent, &decoded)
+	}
+	expect.Failure(t, extraCount > 0, "%d measured samples are held, 26 s after the last held one", extraCount)
+}

@@ -31,3 +31,6 @@
 
 One run of `second-shore-escalated-raise-corrected-to-earlier-edit` waited 60 s for the critical raise of an excursion that two edits had met
 during an outage. It did not recur in nine runs, and was not traced. It could be a missed page.
+
+One audit of 60 devices (seed 71) found no `device` alarm for a silent device in three requests within a second, after a wipe of all twins. A restored site gives
+a device a minute to register, and the check allows 75 s, so it may have met the end of that wait. It was not traced.

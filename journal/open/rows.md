@@ -82,7 +82,7 @@ many failures per CPU second as the other random tests.
 
 ## Sightings of the black-box audit
 
-The three seeds were run again on eb118ea.
+Seeds 2202, 5503 and 7102 were run again on eb118ea.
 
 | Sighting | Result |
 | --- | --- |
@@ -90,6 +90,7 @@ The three seeds were run again on eb118ea.
 | Destroyed rows are in no gap after an overflow and list edits (5503) | The unknown stream above: all twins were wiped, and the spool had dropped the lists. The audit also reads by wildcard, which omits a former channel without rows. |
 | Destroyed rows are in no gap after an overflow (7102) | [A bug](../bugs/rows/overtaken-frame-hides-lost-rows.md). |
 | A subrange has other reasons than the whole | It was seen before [this fix](../bugs/rows/subrange-reads-saved-rows-as-lost.md), and not in eight runs since, four of them mostly of overflowing devices. |
+| Rows that the rollback of a device's disk has destroyed are in certain `no_data` gaps, or in none (71 to 73, with 50 to 60 devices, on a5fa2b06) | Not traced. It resembles the rollback to a cleanly closed copy in the first table. |
 | A row that the disk refused counts as saved | No bug: `RowsSaved` includes the rows among `RowsLost`, and history had a `lost` gap. |
 
 ## Leads that were only read
