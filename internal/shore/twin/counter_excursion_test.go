@@ -2,6 +2,7 @@ package twin
 
 import (
 	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -166,4 +167,65 @@ func TestTotalOfAMeterAfterOver32DaysOfZerosIsNoIncrease(t *testing.T) {
 	}
 	expect.Equal(t, "whether the increase is wrong after 30 days", isWrong(readReturnDay(30)), false)
 	expect.Equal(t, "whether the increase is wrong after 34 days", isWrong(readReturnDay(34)), false)
+}
+
+func TestSteadyCounterThatResetsEveryFewMinutesHasItsIncrease(t *testing.T) {
+	t.Parallel()
+	for _, periodMinutes := range []int{5, 10, 15, 20, 30} {
+		for _, rateSpread := range []int{0, 5} {
+			random := rand.New(rand.NewPCG(uint64(periodMinutes), 3))
+			readings := listMinuteReadings(make([]float64, 4*60+1)...)
+			for minute := 1; minute < len(readings); minute++ {
+				reading, previous := &readings[minute], readings[minute-1]
+				if reading.total = previous.total; minute%periodMinutes != 0 {
+					step := float64(10 - rateSpread + random.IntN(2*rateSpread+1))
+					reading.value, reading.total = previous.value+step, previous.total+step
+				}
+			}
+			f := newFixture(t, Options{})
+			f.saveReadings(f.addMeter(newMeterChannel(time.Minute, 0)), readings, false)
+			for _, length := range []time.Duration{history.RollupLength, 15 * time.Minute, time.Hour} {
+				for _, window := range f.readWindows("meter", startMs+hourMs, startMs+3*hourMs, length) {
+					expected := computeReferenceWindow(readings, minuteMs, window.FromMs, window.ToMs).lowIncrease
+					if !isIncreaseWithinBound(window, expected) || rateSpread == 0 && window.Increase.Bound > 1e-6 {
+						t.Errorf("period %d, spread %d, %v from minute %d: increase %v, expected %v", periodMinutes,
+							rateSpread, length, (window.FromMs-startMs)/minuteMs, window.Increase, expected)
+					}
+				}
+			}
+		}
+	}
+}
+
+// requireNoWrongIncreaseInFault checks each window of a meter that reports faultValues from minute 70 on.
+func requireNoWrongIncreaseInFault(t *testing.T, faultValues ...float64) {
+	t.Helper()
+	f, readings := newFixture(t, Options{}), listFaultyReadings(180, 0, -1, 0)
+	for index, value := range faultValues {
+		readings[70+index].value = value
+	}
+	f.saveReadings(f.addMeter(newMeterChannel(time.Minute, 0)), readings, false)
+	for _, window := range f.readWindows("meter", startMs, startMs+3*hourMs, time.Hour) {
+		requireNoWrongIncrease(t, window, 600)
+	}
+}
+
+func TestTotalOfAMeterThatHasRestartedSeveralTimesIsNoIncrease(t *testing.T) {
+	t.Parallel()
+	requireNoWrongIncreaseInFault(t, 0, 10, 20, 0, 10, 20, 30, 40)
+	requireNoWrongIncreaseInFault(t, 0, 10, 20, 30, 0, 10, 20, 0, 10, 20, 30, 40)
+	requireNoWrongIncreaseInFault(t, 0, 10, 20, math.MaxUint32, 0, 10, 20, 30)
+	requireNoWrongIncreaseInFault(t, 0, 10, 20, 30, math.MaxUint32, 0, 10, 20, 30)
+	requireNoWrongIncreaseInFault(t, 0, 10, 20, 30, 1<<31, math.MaxUint32)
+}
+
+func TestTwoSimilarErrorValuesBeforeAZeroAreNoIncrease(t *testing.T) {
+	t.Parallel()
+	const low, high = 1 << 31, math.MaxUint32
+	requireNoWrongIncreaseInFault(t, low, low, high, 0)
+	requireNoWrongIncreaseInFault(t, 0, low, high, 0)
+	requireNoWrongIncreaseInFault(t, low, high, 0, 10, 20, 30)
+	requireNoWrongIncreaseInFault(t, low, high, 0, low, high, 0)
+	requireNoWrongIncreaseInFault(t, math.NaN(), math.NaN(), low, high, 0)
+	requireNoWrongIncreaseInFault(t, math.NaN(), math.NaN(), high-1, high, 0, 10, 20)
 }

@@ -212,7 +212,7 @@ func TestWindowsAgreeWithAPlainReferenceBeforeAndAfterTheirSamplesExpire(t *test
 
 // generateFaultyReadings returns eight hours of a meter that counts 10 a minute. Its one fault is a random sequence of
 // zeros and error values, each for up to maxRunLength samples.
-func generateFaultyReadings(random *rand.Rand, maxRunLength int) []meterReading {
+func generateFaultyReadings(random *rand.Rand, maxRunLength int, errorValue float64) []meterReading {
 	readings := make([]meterReading, 8*60+1)
 	for minute := range readings {
 		total := 10 * float64(minute)
@@ -220,7 +220,7 @@ func generateFaultyReadings(random *rand.Rand, maxRunLength int) []meterReading 
 	}
 	minute := 20 + random.IntN(20)
 	for range 2 + random.IntN(4) {
-		value := []float64{0, 0, math.MaxUint16, 999_999_999, math.MaxUint32}[random.IntN(5)]
+		value := []float64{0, 0, math.MaxUint16, errorValue, math.MaxUint32}[random.IntN(5)]
 		for range 1 + random.IntN(2)*random.IntN(maxRunLength) {
 			readings[minute].value = value
 			minute++
@@ -231,14 +231,28 @@ func generateFaultyReadings(random *rand.Rand, maxRunLength int) []meterReading 
 
 func TestSequencesOfZerosAndErrorValuesAddNoIncrease(t *testing.T) {
 	t.Parallel()
+	checkFaultSequences(t, 999_999_999, nil)
+}
+
+// The rise from math.MaxInt32 to math.MaxUint32 is no jump on a channel with a bound.
+func TestSequencesOfZerosAndSimilarErrorValuesAddNoIncrease(t *testing.T) {
+	t.Parallel()
+	checkFaultSequences(t, math.MaxInt32, map[uint64]int64{7: 140, 19: 120})
+}
+
+// checkFaultSequences checks 60 seeds. failingMinutes maps a seed to the start of the one window that is expected to be
+// wrong when it is read alone.
+func checkFaultSequences(t *testing.T, errorValue float64, failingMinutes map[uint64]int64) {
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			isShort := seed%2 == 0
 			random := rand.New(rand.NewPCG(seed, 2))
-			readings := generateFaultyReadings(random, map[bool]int{true: 10, false: 85}[isShort])
+			readings := generateFaultyReadings(random, map[bool]int{true: 10, false: 85}[isShort], errorValue)
 			f := newSealingFixture(t, vfs.NewMem(), rollupOptions)
 			f.saveReadings(f.addMeter(newMeterChannel(time.Minute, 0.5*float64(seed/2%2))), readings, true)
+			failingMinute, isFailureExpected := failingMinutes[seed]
+			isReproduced := false
 			for range 2 {
 				windows := f.readWindows("meter", startMs, startMs+8*hourMs, history.RollupLength)
 				expect.Equal(t, "increase before the fault", isIncreaseWithinBound(windows[0], 100), true)
@@ -246,17 +260,24 @@ func TestSequencesOfZerosAndErrorValuesAddNoIncrease(t *testing.T) {
 				for _, together := range windows {
 					alone := f.readWindows("meter", together.FromMs, together.FromMs+1, history.RollupLength)[0]
 					reference := computeReferenceWindow(readings, minuteMs, alone.FromMs, alone.ToMs)
-					for _, window := range []history.Window{together, alone} {
+					for index, window := range []history.Window{together, alone} {
 						// A long fault can be a reset and a standstill. What the meter counted in it shows at its end.
 						excess := window.Increase.Value - window.Increase.Bound - readings[len(readings)-1].total
 						if window.HasIncrease &&
 							(excess > 0 || isShort && !isIncreaseWithinBound(window, reference.lowIncrease)) {
-							t.Fatalf("minute %d: increase %+v", (window.FromMs-startMs)/minuteMs, window.Increase)
+							minute := (window.FromMs - startMs) / minuteMs
+							isReproduced = isFailureExpected && index == 1 && minute == failingMinute
+							if !isReproduced {
+								t.Fatalf("minute %d: increase %+v", minute, window.Increase)
+							}
 						}
 					}
 				}
 				f.endSegments()
 				f.maintainFor(dayMs)
+			}
+			if isFailureExpected {
+				expect.Failure(t, isReproduced, "a rise between two error values counts from minute %d", failingMinute)
 			}
 		})
 	}

@@ -13,16 +13,20 @@ import (
 // beyond monthFileMs serve only windowBuilder.needsFormerTotal.
 var counterSearchRangesMs = [...]int64{maxExcursionMs, blockMs, monthFileMs, 12 * monthFileMs, maxWindowRangeMs}
 
-// maxIrregularStepCount limits counterTrack.irregularSteps. A longer sequence keeps its first and its last steps.
+// maxIrregularStepCount limits counterTrack.irregularSteps and counterTrack.loweringSteps.
 const maxIrregularStepCount = 16
 
 // counterStep is two consecutive good samples, or the limits of such a step within a Summary.
 type counterStep struct {
 	from, to Point
+	// total is the counter's total before an irregular step: from, unless that can be an error value.
+	total Point
 	// isHidden means that the step lies within a Summary, and isUncertain that this can also have risen steadily.
 	isHidden, isUncertain bool
 	// isAbrupt means that the Summary hasTwoLevels, which a steady rise does not give.
 	isAbrupt bool
+	// isAcrossGap means that a gap or bad samples lie within the step, so that a jump can be a steady rise.
+	isAcrossGap bool
 	// isInBound means that the step's size has been added to the bound of its window.
 	isInBound bool
 }
@@ -40,8 +44,9 @@ type counterTrack struct {
 	// The counter has rested from the last of irregularSteps until restEndMs, and has last risen to risenTo.
 	restEndMs int64
 	risenTo   Point
-	// formerTotal precedes the last sequence of irregular steps that has lowered the counter.
-	formerTotal Point
+	// loweringSteps holds the first step of each sequence that has lowered the counter, unless a later
+	// one has started at a total at least as high.
+	loweringSteps []counterStep
 	// hasRisen means that the counter was seen counting before irregularSteps, so they start at a true total.
 	hasRisen bool
 	// intervalMs is that of the last sample.
@@ -123,6 +128,7 @@ func (b *windowBuilder) addCounterSamples(summary *Summary) {
 func (b *windowBuilder) addCounterStep(series *seriesTotals, step counterStep, gapThresholdMs int64) {
 	fromMs, toMs := step.from.TimeMs, step.to.TimeMs
 	isAdjacent := toMs-fromMs <= gapThresholdMs
+	step.isAcrossGap = !isAdjacent
 	change := b.followExcursions(series, step, explainStep(step.from, step.to, isAdjacent))
 	if !isAdjacent && b.grid.getEndMs(fromMs) < toMs {
 		size := max(step.to.getHigh()-step.from.getLow()+change.offset, 0)
@@ -155,15 +161,23 @@ func (b *windowBuilder) followExcursions(series *seriesTotals, step counterStep,
 		return change
 	}
 	last := track.getLastIrregularStep()
-	if last != nil && step.from.getLow() > last.to.getHigh() {
-		b.endIrregularSteps(series, step)
+	if step.total = step.from; last != nil && step.from.getLow() > last.to.getHigh() {
+		step.total = b.endIrregularSteps(series, step)
+		track.irregularSteps = track.irregularSteps[:0]
+	}
+	loweringIndex := slices.IndexFunc(track.loweringSteps, step.returnsToTotal)
+	if loweringIndex >= 0 {
+		// The return shows that the counter had reached lowering.from by error values, if it was above its total.
+		if lowering := &track.loweringSteps[loweringIndex]; lowering.total != lowering.from {
+			b.addChange(series, lowering.total.TimeMs, lowering.from.TimeMs+1,
+				counterChange{bound: lowering.from.getHigh() - lowering.total.getLow()})
+		}
 	}
 	switch index := slices.IndexFunc(track.irregularSteps, step.undoesStep); {
 	case index >= 0 && (isFall || step.to.TimeMs-last.to.TimeMs <= maxExcursionMs):
 		change.isUnexplained = true
 		b.addChange(series, track.irregularSteps[index].to.TimeMs-1, step.to.TimeMs, change)
-	case !isFall && !step.isUncertain && (!track.hasRisen && track.hasPositive ||
-		index < 0 && step.undoesStep(counterStep{from: track.formerTotal})):
+	case !isFall && !step.isUncertain && (!track.hasRisen && track.hasPositive || index < 0 && loweringIndex >= 0):
 		// step can return to a total that the read has not seen, or end a fault in which the meter has counted from 0.
 		change.bound, step.isInBound = change.bound+step.to.getHigh()-step.from.getLow(), true
 	case index >= 0:
@@ -174,28 +188,37 @@ func (b *windowBuilder) followExcursions(series *seriesTotals, step counterStep,
 	}
 	if step.isUncertain {
 		track.irregularSteps = track.irregularSteps[:0]
-	} else if len(track.irregularSteps) == maxIrregularStepCount {
-		track.irregularSteps = slices.Delete(track.irregularSteps, maxIrregularStepCount/2, maxIrregularStepCount/2+1)
 	}
-	track.irregularSteps = append(track.irregularSteps, step)
+	track.irregularSteps = appendWithinLimit(track.irregularSteps, step)
 	track.restEndMs, track.risenTo = step.to.TimeMs, step.to
-	first := track.irregularSteps[0]
-	if first.isUncertain {
-		first = step
-	}
-	if step.to.IsResetAfter(first.from) {
-		track.formerTotal = first.from
+	if first := track.getFirstIrregularStep(); step.to.IsResetAfter(first.from) {
+		isSuperseded := func(s counterStep) bool { return s.from == first.from || s.from.Value <= first.total.Value }
+		track.loweringSteps = appendWithinLimit(slices.DeleteFunc(track.loweringSteps, isSuperseded), first)
 	}
 	return change
 }
 
-// endIrregularSteps clears the irregular steps of series, because the counter has risen between them and next. If next
-// takes them all back, and the rise was brief and less than a jump, it can have led from one error value to another.
-func (b *windowBuilder) endIrregularSteps(series *seriesTotals, next counterStep) {
+// appendWithinLimit appends item. Beyond maxIrregularStepCount, it keeps the first and the last items.
+func appendWithinLimit[T any](items []T, item T) []T {
+	if len(items) == maxIrregularStepCount {
+		items = slices.Delete(items, maxIrregularStepCount/2, maxIrregularStepCount/2+1)
+	}
+	return append(items, item)
+}
+
+// endIrregularSteps settles the irregular steps of series, because the counter has risen between them and next. If next
+// falls from over twice the total before them, and the rise was brief and less than a jump, it can have led from one
+// error value to another. The result is the total before next.
+func (b *windowBuilder) endIrregularSteps(series *seriesTotals, next counterStep) Point {
 	track := &series.counter
-	if last := track.getLastIrregularStep(); !last.isUncertain && next.to.IsResetAfter(next.from) &&
-		!next.from.isJumpAfter(last.to) && track.risenTo.TimeMs-track.restEndMs <= maxExcursionMs &&
-		next.undoesStep(track.irregularSteps[0]) {
+	first, last := track.getFirstIrregularStep(), *track.getLastIrregularStep()
+	if last.isUncertain || !next.to.IsResetAfter(next.from) || next.from.isJumpAfter(last.to) ||
+		track.risenTo.TimeMs-track.restEndMs > maxExcursionMs || !first.canPairWith(&next) ||
+		first.total.getLow() <= 0 || !next.from.isJumpAfter(first.total) {
+		return next.from
+	}
+	// A rise across a gap before a reset is ordinary, unless this or a later step returns to first.total.
+	if !first.isAcrossGap || next.undoesStep(first) {
 		b.addJumpsToBounds(series)
 		endMs := track.risenTo.TimeMs
 		if next.isHidden {
@@ -203,7 +226,15 @@ func (b *windowBuilder) endIrregularSteps(series *seriesTotals, next counterStep
 		}
 		b.addChange(series, track.restEndMs, endMs, counterChange{bound: next.from.getHigh() - last.to.getLow()})
 	}
-	track.irregularSteps = track.irregularSteps[:0]
+	return first.total
+}
+
+// getFirstIrregularStep skips a rise that can be steady, unless t.irregularSteps has nothing else.
+func (t *counterTrack) getFirstIrregularStep() counterStep {
+	if len(t.irregularSteps) > 1 && t.irregularSteps[0].canBeSteady() {
+		return t.irregularSteps[1]
+	}
+	return t.irregularSteps[0]
 }
 
 // getLastIrregularStep returns nil if t.irregularSteps is empty.
@@ -228,9 +259,15 @@ func (b *windowBuilder) addJumpsToBounds(series *seriesTotals) {
 
 func (s *counterStep) canBeSteady() bool { return s.isUncertain && !s.isAbrupt }
 
+// canPairWith reports whether s can form an excursion with other. A rise that can be steady does so only with a hidden
+// step that cannot.
+func (s *counterStep) canPairWith(other *counterStep) bool {
+	return !s.canBeSteady() || other.isHidden && !other.canBeSteady()
+}
+
 // undoesStep reports whether s returns to at least the positive start of earlier, by a fall or by a jump from below.
 func (s *counterStep) undoesStep(earlier counterStep) bool {
-	if earlier.canBeSteady() && !s.isHidden || s.canBeSteady() && !earlier.isHidden || earlier.from.getLow() <= 0 ||
+	if !s.canPairWith(&earlier) || !earlier.canPairWith(s) || earlier.from.getLow() <= 0 ||
 		s.to.getHigh() < earlier.from.getLow() {
 		return false
 	}
@@ -238,6 +275,12 @@ func (s *counterStep) undoesStep(earlier counterStep) bool {
 		return s.from.isJumpAfter(earlier.from)
 	}
 	return s.from.IsResetAfter(earlier.from)
+}
+
+// returnsToTotal reports whether s is a certain jump from below earlier.total or earlier.from to at least that.
+func (s *counterStep) returnsToTotal(earlier counterStep) bool {
+	return !s.isUncertain && s.to.isJumpAfter(s.from) &&
+		(s.undoesStep(counterStep{from: earlier.total}) || s.undoesStep(counterStep{from: earlier.from}))
 }
 
 // finishCounter leaves no increase in a window that is complete up to an edge, if the good sample of that edge is
