@@ -30,8 +30,10 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Timestamps per channel](decisions/codec-timestamps.md)
 - [The trained predictor](decisions/codec-trained-model.md)
 - [`probe URL` proposes, and the device only executes](decisions/commissioning.md)
+- [Held flags for a third of the bytes](decisions/compact-marks.md)
 - [Computed channels run on the device](decisions/computed-channels.md)
 - [The unit of a threshold](decisions/condition-units.md)
+- [Why simulated devices wrote a second late](decisions/cost-trial-cpu.md)
 - [Irregular steps of counters](decisions/counter-steps.md)
 - [A crash while another twin is down](decisions/crash-during-maintenance.md)
 - [Figures that equal their data](decisions/dashboard-figures.md)
@@ -39,6 +41,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [The dashboard's trend, and what long ranges hid](decisions/dashboard-trend.md)
 - [How the dashboard reads the twins](decisions/dashboard.md)
 - [Surviving on 64 kbps](decisions/decimated-forecasts.md)
+- [A faster decoder for the same format](decisions/decoder-speed.md)
 - [One plan file instead of administrative commands](decisions/deployment-plan.md)
 - [A device's clock that leads cluster time](decisions/device-clock-lead.md)
 - [Timestamps and ages on the device](decisions/device-clock.md)
@@ -49,16 +52,19 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Epochs and the refill from spools](decisions/epochs.md)
 - [Expired channel lists](decisions/expired-channel-lists.md)
 - [Expiry waits for rollups](decisions/expiry-waits-for-rollups.md)
+- [A returning twin takes its peers' state](decisions/fast-forward.md)
 - [Field sources: what silence means, and whose clock counts](decisions/field-sources.md)
 - [Answers for many sites](decisions/fleet-answers.md)
 - [Fleet health within 1 kbps](decisions/fleet-health.md)
 - [The fleet's load on a twin](decisions/fleet-load.md)
 - [The fleet's first screen](decisions/fleet-view.md)
 - [Running a fleet](decisions/fleet.md)
+- [A digest of what an entry changes](decisions/frame-digests.md)
 - [Leaving a gateway that is cut off](decisions/gateway-choice.md)
 - [Leaving a gateway that is half dead](decisions/gateway-progress.md)
 - [A takeover in a fade](decisions/gateway-takeover.md)
 - [Held values are flagged, and disputed instead of retracted](decisions/held-and-disputed.md)
+- [`high`'s lag on a fast link](decisions/high-lag.md)
 - [History layout: frames, checkpoints and what a snapshot holds](decisions/history-layout.md)
 - [Idle sites](decisions/idle-sites.md)
 - [One reader, and what to do with text that has two readings](decisions/input-reader.md)
@@ -108,6 +114,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Log, snapshots and transfer](decisions/replica-storage.md)
 - [Who vouches for a restarted replica while a site moves](decisions/restart-witnesses.md)
 - [Signed revisions, the catalog and rollouts](decisions/revisions.md)
+- [Requesting `high` in the order of handles](decisions/round-robin-requests.md)
 - [Positions: counting the rows that shore lacks](decisions/row-positions.md): **superseded** by [Gaps from what the device states](decisions/stated-gaps.md).
 - [Each reading has one revision of its rule](decisions/rule-revisions.md)
 - [Typos, reloads and alerts](decisions/safe-changes.md)
@@ -116,6 +123,8 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Sealed rollups: 25 years of statistics, outside the store](decisions/sealed-rollups.md)
 - [Checksums and lengths shared by a block](decisions/shared-checksums.md)
 - [The order of shedding announcements](decisions/shedding-order.md)
+- [Degrading by priority when shore is short of CPU](decisions/shore-overload.md)
+- [A silent zone](decisions/silent-zone.md)
 - [The seeded simulation](decisions/simulation.md)
 - [One configuration in each site's log](decisions/site-config.md)
 - [The parts of a site's state machine](decisions/site-parts.md)
@@ -123,8 +132,10 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [The cost of a slow stream](decisions/slow-streams.md)
 - [Backfill for Sparkplug hosts](decisions/sparkplug-backfill.md)
 - [The Sparkplug B publisher](decisions/sparkplug-publisher.md)
+- [Copies on a sparse link](decisions/sparse-copies.md)
 - [What the spool knows after a disk fault](decisions/spool-durability.md)
 - [What the spool knows about rows that it lacks](decisions/spool-extents.md)
+- [A raised delay on a full link](decisions/standing-queue.md)
 - [Gaps from what the device states](decisions/stated-gaps.md)
 - [Subscriptions: fan-out, resumption and ageing](decisions/subscriptions.md)
 - [Lowering the survival link rate](decisions/survival-rate.md)
@@ -137,6 +148,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 
 ## Measurements
 
+- [Apply outside the decoder, and point reads](measurements/apply-cpu.md)
 - [The audit of the fifth release](measurements/audit-fifth-release.md)
 - [The promises that the audit checks](measurements/audit-promises.md)
 - [Independent audit](measurements/audit.md)
@@ -150,6 +162,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [What the fixes cost](measurements/cost-of-fixes.md)
 - [What runs, held flags and compared outputs cost the link](measurements/cost-of-runs-and-flags.md)
 - [Link rates when readings arrive on change](measurements/delivery-on-change.md)
+- [The demo's CPU on two cores](measurements/demo-cpu.md)
 - [The cost of 600 devices on one machine](measurements/device-runtime.md)
 - [Figures of the first release](measurements/first-release-figures.md)
 - [The first runs of a whole fleet](measurements/fleet-baseline.md)
@@ -168,7 +181,9 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A twin's CPU, term by term](measurements/shore-cpu.md)
 - [The Sparkplug B baseline on the wire](measurements/sparkplug-baseline.md)
 - [Link rates of the third release](measurements/third-release-figures.md)
+- [Where the link's bytes go on change](measurements/where-bytes-go-on-change.md)
 - [Where a fleet's time goes](measurements/where-time-goes-fleet.md)
+- [Where a fleet's time goes when shore is at its limit](measurements/where-time-goes-overload.md)
 - [Where the time goes in a storm](measurements/where-time-goes-storm.md)
 
 ## Open points
@@ -259,6 +274,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A restore was taken for a rollback if a backlog had over 8 starts](bugs/alarms/core-restore-after-restarts-repeats-alarms.md)
 - [A changed interval missed, or invented, the delayed alarms of a backlog](bugs/alarms/core-shorter-interval-misses-delayed-alarm.md)
 - [A channel that changed with its rule lost its alarms](bugs/alarms/core-unit-change-with-rule-drops-alarms.md)
+- [The upgrade took the only streams of a deployed wildcard rule](bugs/alarms/deployed-wildcard-loses-its-only-streams.md)
 - [`word // 256` gave the dividend](bugs/alarms/expression-double-slash-drops-divisor.md)
 - [A hyphenated channel name was read as a subtraction](bugs/alarms/expression-hyphenated-name-is-subtraction.md)
 - [Backfill repeated an edit's raise](bugs/alarms/failed-alarm-lowered-threshold-repeats-raise-in-outage.md): **superseded** by [Each reading has one revision of its rule](bugs/alarms/../../decisions/rule-revisions.md).
@@ -297,6 +313,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Clean restarts in quick succession stopped a site](bugs/cluster/clean-restarts-in-turn-stop-site.md)
 - [Clocks that jumped ahead soon after a start moved cluster time](bugs/cluster/clocks-ahead-after-start-move-cluster-time.md)
 - [One diverged frame in 65,536 was served](bugs/cluster/diverged-frame-passes-checksum.md)
+- [A fast-forward after an interrupted replay lost alarm events](bugs/cluster/forward-interrupted-replay-loses-alarm-journal.md)
 - [One start with clocks ahead left values stale](bugs/cluster/known-clocks-ahead-at-start-leave-values-stale.md)
 - [With slow twin clocks, a 90 s old value was fresh](bugs/cluster/known-clocks-behind-make-old-values-fresh.md): **superseded** by [A device's clock that leads cluster time](bugs/cluster/../../decisions/device-clock-lead.md).
 - [A corrupt end of two write-ahead logs lost saved rows](bugs/cluster/known-damaged-log-end-loses-saved-rows.md)
@@ -307,6 +324,8 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A new directory was not synced into its parent](bugs/cluster/new-directory-is-not-synced.md)
 - [An old twin without replicas moved cluster time](bugs/cluster/old-twin-without-replicas-moves-time.md)
 - [An outvoted replica served for seconds](bugs/cluster/outvoted-replica-serves-for-seconds.md): **superseded** by [Verifying each entry with a peer](bugs/cluster/../../decisions/output-verification.md).
+- [The load level oscillated, came late, or did not rise for a single site](bugs/cluster/overload-level-oscillates.md)
+- [One busy twin degraded lanes, revoked leases and stopped backfill](bugs/cluster/overload-one-twin-degrades-its-site.md)
 - [A panic in `Apply` ended every site on a node](bugs/cluster/panic-in-apply-stops-every-site.md)
 - [A paused device accepted future timestamps](bugs/cluster/pause-admits-future-timestamps.md)
 - [The race detector stalled a burst of commands until they expired](bugs/cluster/race-detector-stalls-a-burst.md)
@@ -314,6 +333,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A draining twin showed 0 replicas while it held the only copies](bugs/cluster/replica-drained-twin-shows-no-replicas.md)
 - [The rule on witnesses first waited too long, and then lost readings again](bugs/cluster/replica-old-disk-excuses-retired-twin.md)
 - [After two moves, one rolled-back disk lost saved readings](bugs/cluster/replica-old-disk-trusts-former-voters.md)
+- [After a restore, an old disk of the first twin lost what two twins had saved](bugs/cluster/replica-old-only-voter-serves-with-third-twin.md)
 - [The automatic repair took every twin out of the load balancer](bugs/cluster/replica-repair-fails-servingz-everywhere.md)
 - [A restart during the automatic repair stopped the site](bugs/cluster/replica-restart-during-repair-stops-site.md)
 - [After two quick clean restarts, a third restart stopped the site](bugs/cluster/replica-rolling-restart-ends-exclusion.md)
@@ -331,6 +351,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [After a shorter retention, saved rows read as `no_data`](bugs/cluster/shore-shorter-retention-reads-no-data.md)
 - [A snapshot transfer congested itself](bugs/cluster/shore-snapshot-transfer-floods-itself.md)
 - [A running twin ignored a truncated table](bugs/cluster/shore-truncated-table-keeps-node-ready.md)
+- [A survivor's slow disk cost an election several terms](bugs/cluster/slow-survivor-costs-several-terms.md)
 - [After an interrupted `restore`, sealing deleted new readings](bugs/cluster/storage-interrupted-restore-deletes-later-readings.md)
 - [With a replaced twin, `restore` loaded one site twice and another never](bugs/cluster/storage-restore-misses-site-after-twin-replacement.md)
 - [A repair waited without end for a target that the leader could not reach](bugs/cluster/storage-stuck-copy-blocks-repair.md)
@@ -364,17 +385,21 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Renumbering states renamed the past](bugs/history/client-renumbered-states-relabel-history.md)
 - [A whole window lacked a removed device](bugs/history/consumer-window-export-omits-removed-device.md)
 - [A fault across midnight was in neither day](bugs/history/counter-fault-at-boundary-loses-increase.md)
+- [Five faults of a meter gave a wrong `increase` with a small bound](bugs/history/counter-faults-with-a-small-bound.md)
 - [A signed rollover gave an increase of 0](bugs/history/counter-signed-rollover-zeroes-increase.md)
 - [A dip of a counter added its whole total](bugs/history/counter-small-decrease-adds-whole-total.md)
 - [A round of sealing needed a file that had expired](bugs/history/expired-rollup-file-fails-rounds.md)
 - [Frames expired although their rollups had failed](bugs/history/frames-expire-after-failed-rollups.md)
+- [A meter that restarted twice had its total as an `increase`](bugs/history/meter-restarting-twice-counts-its-total.md)
 - [A file that one twin briefly lacked erased sealed statistics](bugs/history/operator-damaged-file-erases-sealed-statistics.md)
 - [Late rows replaced the statistics of expired readings](bugs/history/operator-late-rows-replace-expired-statistics.md)
 - [A restore deleted history under a former retention](bugs/history/operator-restore-applies-former-retention.md)
 - [A twin that caught up from the log lacked statistics](bugs/history/operator-returning-twin-lacks-statistics.md)
 - [The manual's --origin 06:00 was refused](bugs/history/origin-time-of-day-is-refused.md)
 - [fastparquet misread exports](bugs/history/parquet-export-misread-by-fastparquet.md)
+- [A counter that is reset every 15 minutes had no `increase`](bugs/history/quarter-hour-counter-has-no-increase.md)
 - [The month's recipe billed the time of faults](bugs/history/recipe-bills-faults-at-the-mean.md)
+- [After a restore under an outdated retention, the expiry of a channel list deleted history](bugs/history/restored-site-expires-channel-lists.md)
 - [Exports of samples ignored --timezone](bugs/history/sample-export-ignores-timezone.md)
 - [A meter that restarted after its fault added its error value or its lifetime total](bugs/history/second-shore-meter-restart-after-fault-counts-total.md)
 - [Late rows missed the statistics if their span was open at the sealing](bugs/history/storage-interleaved-late-rows-miss-statistics.md)
@@ -386,16 +411,20 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [An undone renumbering renamed the expired states of 0.5.0](bugs/history/storage-undone-rollout-relabels-released-states.md)
 - [The upgrade removed the increases of a counter that is reset regularly](bugs/history/storage-upgrade-removes-increase-of-reset-counter.md)
 - [A counter's return from -1 added its lifetime total](bugs/history/third-negative-error-value-counts-total.md)
+- [Two error values before a 0 counted as an `increase`](bugs/history/two-error-values-before-zero-count.md)
 - [Rollups of an unknown definition vanished](bugs/history/unknown-definition-drops-rollups.md)
 - [The first fraction doubled the windows of a channel](bugs/history/windows-split-by-inferred-type.md)
 
 ### Link
 
 - [A collapse of the link made `high` stale after the checksum grew](bugs/link/collapse-repairs-single-row-frames.md)
+- [The backfill of other sites blinded a healthy one](bugs/link/limit-backfill-of-other-sites-blinds-site.md)
+- [An import that had ended stopped backfill for minutes](bugs/link/limit-ended-import-degrades-idle-link.md)
 - [Gateway restarts spent an exhausted link beyond its budget](bugs/link/limit-restarts-overspend-exhausted-link.md)
 - [While shore was down, each gateway spent the whole remaining budget](bugs/link/limit-shore-outage-overspends-budget.md)
 - [Slow scans stayed widened on an idle link](bugs/link/limit-slow-scans-widen-idle-link.md)
 - [A slow upload of a channel list was repeated](bugs/link/link-channel-list-uploaded-repeatedly.md)
+- [After a leader's death, `high`'s copies went to the dead leader](bugs/link/link-copies-go-to-dead-leader.md)
 - [A lane stayed decimated after a storm](bugs/link/link-decimation-outlasts-storm.md)
 - [A channel list within every limit could not register](bugs/link/link-largest-channel-list-never-registers.md)
 - [A long lag limit for `low` made `normal` stale](bugs/link/link-long-low-limit-makes-normal-stale.md)
@@ -405,6 +434,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Shed lanes got no turn after a gateway takeover](bugs/link/link-takeover-ends-shed-turns.md)
 - [Unequal lag limits degraded `high` repeatedly](bugs/link/link-unequal-lag-limits-degrade-high-repeatedly.md)
 - [A wide lane defeated decimation and was never shed](bugs/link/link-wide-lane-defeats-decimation.md)
+- [`low` missed a longer lag limit after a surge](bugs/link/longer-lag-limit-missed-after-a-surge.md)
 - [Without a downlink, four new guards stopped `high`](bugs/link/record-guard-changes-stop-one-way-frames.md)
 - [On a link with a budget, a running gateway missed the twins' start](bugs/link/record-metered-gateway-misses-start-of-twins.md)
 - [A refused gateway dialled without a pause](bugs/link/refused-gateway-has-no-backoff.md)
@@ -413,6 +443,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [The search closed the session in which it had found the site](bugs/link/second-core-search-closes-session-that-found-site.md)
 - [A backlog of the priority with the shorter lag limit was not widened](bugs/link/shorter-lag-limit-backlog-is-not-widened.md)
 - [A small backfill lengthened every `high` frame](bugs/link/small-backfill-lengthens-high-frames.md)
+- [A sparse link's copy was lost with its original](bugs/link/sparse-copy-shares-its-originals-fate.md)
 - [Training took calm rows for expensive ones](bugs/link/training-selects-calm-windows.md)
 - [Training failed with weights that are not numbers](bugs/link/training-yields-nan-weights.md)
 - [A slow channel's widened reading preceded its announcement's effective time](bugs/link/widened-reading-precedes-effective-time.md)
@@ -431,6 +462,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Backups succeeded although none could be restored](bugs/operations/backup-succeeds-with-damaged-shared-file.md)
 - [`bench` failed if a twin restarted while it read history](bugs/operations/bench-fails-at-restart-during-history-read.md)
 - [`bench` reported right values as violations of P1](bugs/operations/bench-reports-right-values.md)
+- [Any damage made a backup in one file unusable](bugs/operations/damaged-sealed-file-voids-backup-file.md)
 - [Without systemd, a second `install` did not reload the node](bugs/operations/install-without-systemd-starts-second-process.md)
 - [An interrupted revocation left the token valid](bugs/operations/interrupted-revocation-leaves-token-valid.md)
 - [A name that changed from a device to a gateway kept its credential](bugs/operations/node-keeps-credential-of-former-role.md)
@@ -508,6 +540,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [The Go client did not age values during a suspension](bugs/reads/client-ignores-suspension.md)
 - [A cut-off twin's site list made an export incomplete](bugs/reads/client-isolated-twin-hides-granted-site.md)
 - [A delayed aggregate was fresh](bugs/reads/client-late-aggregate-is-fresh.md)
+- [A longer lifetime revived the sessions that ended between its `apply` and its rollout](bugs/reads/client-late-rollout-revives-expired-session.md)
 - [A twin without a quorum answered paged reads with empty pages](bugs/reads/client-paged-read-does-not-fail-over.md)
 - [PromQL failed for all sites while its twin rebuilt one](bugs/reads/client-promql-fails-for-all-sites-during-rebuild.md)
 - [An unpacked subscription kept a value fresh after its limit was shortened](bugs/reads/client-python-keeps-old-stale-limit.md)
@@ -558,6 +591,8 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [`wide-csv` took quadratic time](bugs/reads/read-wide-csv-hangs-on-stuck-clock.md)
 - [A window was complete before its last seconds had arrived](bugs/reads/read-window-complete-before-arrival.md)
 - [Two answers were rounded to the wrong side](bugs/reads/rounded-answers.md)
+- [Two applies before one rollout revived an expired session](bugs/reads/second-apply-revives-expired-session.md)
+- [A subscriber waited on each silent twin in turn](bugs/reads/subscriber-waits-on-each-silent-twin.md)
 - [One token's subscriptions could starve a node](bugs/reads/subscriptions-take-all-cpu.md)
 - [An export omitted a site if the outdated twins answered first](bugs/reads/third-outdated-twins-answer-first.md)
 - [The exports of two tokens blocked a third token's](bugs/reads/two-tokens-hold-all-scans.md)
@@ -572,6 +607,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A restore turned a lost gap into no_data](bugs/rows/audit-restore-erases-lost-gap.md)
 - [The rows of a shed or lagging lane read no_data](bugs/rows/audit-shed-rows-read-no-data.md)
 - [Rows that arrived after a full spool had dropped them raised no alarm](bugs/rows/checkpoint-overtakes-backfill-of-dropped-rows.md)
+- [After a rollout, a channel that was no longer sampled read as `pending`](bugs/rows/client-silent-channel-reads-as-pending.md)
 - [A crash and a list edit in one outage left a gap at each jitter](bugs/rows/core-crash-and-list-edit-gap-after-jitter.md)
 - [A crash and a list edit in one outage left a gap after every sample](bugs/rows/core-crash-and-list-edit-gap-every-sample.md)
 - [A crash between two changes of priority made old gaps uncertain](bugs/rows/core-crash-and-priority-change-mark-old-gaps-uncertain.md)
@@ -608,6 +644,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A restart of the device misdated piped readings](bugs/rows/edge-type-change-delays-arrival-times.md)
 - [One unreadable spool file stopped backfill and the next start](bugs/rows/edge-unreadable-spool-file-blocks.md)
 - [The bursts of different channels pushed `Write` into the future](bugs/rows/edge-write-clock-runs-ahead.md)
+- [After a restore, the pending rows of a lane that had been empty read as a certain `no_data`](bugs/rows/empty-lane-hides-its-skipped-rows.md)
 - [Evicted rows with refused timestamps leave no gap after a restore](bugs/rows/evicted-refused-rows-are-not-marked.md)
 - [A device's first rows read as `no_data` after all twins had lost their disks](bugs/rows/first-rows-read-no-data-after-empty-start.md)
 - [Lost and pending rows of a start within an outage read as `no_data`](bugs/rows/intermediate-start-channel-reads-no-data.md)
@@ -621,6 +658,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A loss before a list edit made later pauses read `lost`](bugs/rows/loss-before-list-edit-labels-later-gaps.md)
 - [A slow channel read `lost` among saved rows after a rollback](bugs/rows/loss-report-marks-saved-rows.md)
 - [Dropped rows after a step back of their clock read as `no_data`](bugs/rows/lost-rows-after-step-back-read-no-data.md)
+- [Rows of many channel lists read as a certain `no_data`](bugs/rows/omitted-channel-lists-read-as-no-data.md)
 - [A removed device's backlog stayed `pending` for good](bugs/rows/operator-removed-device-stays-pending.md)
 - [After an upgrade and a restore, an added channel's lost readings read as `no_data`](bugs/rows/operator-restore-hides-loss-of-added-channel.md)
 - [Lost rows after an overtaken live frame lie in no gap](bugs/rows/overtaken-frame-hides-lost-rows.md)
@@ -681,7 +719,9 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A backlog of batched messages stalled the device](bugs/sources/device-batched-backlog-stalls-device.md)
 - [One batch per topic made a computed channel wrong](bugs/sources/device-batched-topics-mix-scans-in-computed-channel.md)
 - [Batches that were rarely separate still mixed scans](bugs/sources/device-batches-mix-scans-with-longer-interval.md)
+- [A crash lost a change back to a recent value](bugs/sources/device-crash-drops-change-back-to-recent-value.md)
 - [A throttled tag stayed throttled after a crash](bugs/sources/device-crash-keeps-tag-throttled.md)
+- [A crash lost the results that waited for an input](bugs/sources/device-crash-loses-waiting-results.md)
 - [With `time_resolution`, a crash stored changes twice](bugs/sources/device-crash-repeats-moved-samples.md)
 - [A dead letter took over a renamed channel](bugs/sources/device-dead-letter-takes-over-renamed-channel.md)
 - [Postponed dead letters gave no computed results](bugs/sources/device-dead-letters-skip-computed-channels.md)
@@ -699,7 +739,9 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A computed channel ignored a slow input after a restart](bugs/sources/device-restart-forgets-slow-input.md)
 - [A computed channel mixed scans after a restart](bugs/sources/device-restart-mixes-scans-in-computed-channel.md)
 - [`time_resolution` swapped two changes across a restart](bugs/sources/device-restart-swaps-moved-changes.md)
+- [A resting input made `high` results stale](bugs/sources/device-resting-input-makes-result-stale.md)
 - [SIGTERM dropped a divided line with status 0](bugs/sources/device-sigterm-drops-divided-line.md)
+- [The first delay of an input gave good results from its previous value](bugs/sources/device-slow-input-first-delay-mixes-scans.md)
 - [Changes that a stalled server dropped were not counted](bugs/sources/device-stalled-server-loses-changes-uncounted.md)
 - [The unit check missed OPC UA's standard names](bugs/sources/device-standard-unit-names-are-not-checked.md)
 - [Values between two changes of a unit stayed good](bugs/sources/device-unit-excursion-in-backlog-stays-good.md)
@@ -712,6 +754,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Automatic changes of type used up the channel lists](bugs/sources/known-source-types-exhaust-channel-lists.md)
 - [`1.500` was saved as 1.5, although its file disproved that](bugs/sources/known-unquoted-thousands-read-as-fraction.md)
 - [A former topic filter filled the broker's queue](bugs/sources/mqtt-former-subscription-fills-queue.md)
+- [A value was good for 10 s after an unannounced change of its unit](bugs/sources/opcua-unannounced-unit-change-is-good.md)
 - [A moved device sent another's readings as its own](bugs/sources/operator-moved-device-copies-readings.md)
 - [Rows that a restore lost read as `no_data` after an upgrade](bugs/sources/operator-upgraded-spool-hides-lost-rows.md)
 - [A Modbus server that ignored large requests was stale half of the time](bugs/sources/peer-modbus-request-limit-makes-values-stale.md)
@@ -827,8 +870,17 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [`kph` and `mW` passed for m/s and kW](bugs/sources/source-unit-spelling-is-unchecked.md)
 - [JSON with unrelated times, qualities or devices was refused](bugs/sources/source-unrelated-json-is-refused.md)
 - [An HTTP status made all good readings bad](bugs/sources/source-unrelated-status-code-makes-readings-bad.md)
+- [A late change disputed no held result of another channel list](bugs/sources/sources-edit-leaves-wrong-held-results.md)
+- [A failed row was good if its error cell had a period](bugs/sources/sources-error-cell-with-period-is-good.md)
+- [A column in mapping.fault was ignored](bugs/sources/sources-fault-column-ignored-with-quality-field.md)
+- ["No error" and 0.0 counted as faults](bugs/sources/sources-good-error-cell-counts-as-fault.md)
+- [A high result of 1 Hz was stale beside a slower input](bugs/sources/sources-high-result-stale-beside-slow-input.md)
+- [A restart lost a slow input that is read through another computed channel](bugs/sources/sources-restart-forgets-nested-slow-input.md)
+- [A restart just after a slow input's sample lost that input](bugs/sources/sources-restart-forgets-recent-slow-input.md)
+- [An export with a row number was refused](bugs/sources/sources-row-id-column-refuses-file.md)
 - [A stop during a restart of the device dropped lines that it had read](bugs/sources/stop-during-restart-drops-read-lines.md)
 - [Turbines with a number entered one stream](bugs/sources/two-turbines-by-number.md)
+- [A failed reading, or another machine's, was good](bugs/sources/unread-status-or-id-is-ignored.md)
 - [A date with midnight hid the time column](bugs/sources/user-date-column-with-midnight.md)
 - [Two spellings of `fault_values` matched nothing](bugs/sources/user-fault-values-not-matched.md)
 - [Empty cells were faults with `good_quality`](bugs/sources/user-good-quality-with-empty-cells.md)
@@ -849,6 +901,8 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A restarted Sparkplug publisher never backfilled a removed device](bugs/sparkplug/consumer-sparkplug-restart-drops-removed-device.md)
 - [A restarted Sparkplug publisher skipped the downtime of an added site](bugs/sparkplug/consumer-sparkplug-restart-skips-added-site.md)
 - [A change of unit kept a channel's last missed sample from the host](bugs/sparkplug/consumer-sparkplug-unit-change-drops-last-sample.md)
+- [A host missed the late change that had caused a dispute](bugs/sparkplug/device-sparkplug-misses-late-change.md)
+- [A host got only the first of two late changes](bugs/sparkplug/sources-sparkplug-misses-second-late-change.md)
 - [A Sparkplug host lacked a channel that was never live](bugs/sparkplug/sparkplug-omits-channel-that-was-never-live.md)
 - [A Sparkplug host lacked the last samples of a removed channel](bugs/sparkplug/sparkplug-removed-channel-loses-last-samples.md)
 - [Each restart of the Sparkplug publisher left a hole at the host](bugs/sparkplug/sparkplug-restart-loses-downtime.md)

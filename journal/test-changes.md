@@ -773,6 +773,9 @@ verdict rests on the diff alone. The reviewer wrote the one correction, which ha
 | 659e5e57 | One overloaded replica must leave 1 to 3% of backfill instead of none. | Yes: one replica could stop backfill for good. | As strict, by reading: two such replicas have the former limit, and one must also leave leases and frame intervals alone. |
 | d49378f0 | One loaded replica must change no step in 2 minutes, instead of decimating nothing after 10 s. | Too lenient. | Stricter, by reading. |
 | 8ff63f20 | The expected failure of an old disk after a recovery must pass, and its set-up chooses the second voter. | No. | Stricter, by reading: the same faults, and it also checks the reason and the convergence. |
+| 259f636a, 005d04eb | A second test of such sequences has the former 2,147,483,647, with seeds 7 and 19 as expected failures. | See the previous row. | As strict as before e3a55f90, by reading: each of the two may fail in one named window only, and all other seeds must pass. |
+| c0506320 | Seed 24 of `TestHeldFlagsUnderRandomFaults` is an expected failure. | No: the product [fails it](open/cluster.md#wrong-wall-clocks-set-a-floor-after-a-restore). | Not reviewed. The seed stays, and must fail with that error. |
+| After c0506320 | Seed 12 of `TestOperatorsUnderRandomFaults` moves to the expected failures. | No: the product [fails it](open/rows.md#open). | Not reviewed. It has the same options, and may fail with that kind of violation only. |
 | c28f4397, 2307d8da, e3a55f90, 50daa850, 1876d382, aaa6ba08 | Expected failures must pass, and some move. | No. | Stricter, by reading: they keep their inputs, and the limit of 70 s for `low` becomes 60 s. |
 | 69b78325, 70932501, 3404f2ea, 21516e0c, a30e6738, d6216333 | Nine fixed reproductions, and their libraries, leave CI. | No. | Each passes with e6fb91e1. CI has only their Go tests now. |
 | 1ca2b145 | Two tests leave with the design that they tested. | No. | By reading, d63a2c44 had neither. |

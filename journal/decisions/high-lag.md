@@ -64,4 +64,4 @@ Runs of 120 s on five cores of the Xeon, with the trace. None broke a promise. S
 
 Four earlier runs alternated with a4617861 while other jobs raised the load average to 70 to 140, and saturated these cores too. On seeds 71 and 72 the new build's p99 was
 810 and 529 ms, and a4617861's 570 and 734. Each of the four had a maximum of 1.2 to 1.3 s, not during the failover. They were not traced, so a third cause of stalls is not ruled out.
-The final build was not measured on an idle machine of 32 cores, nor beside 23608a3.
+On an idle machine of 32 EPYC cores, 91ce4184 had a p99 of 429, 430 and 427 ms, and a4617861 in alternating runs 450, 458 and 450 (seeds 9021 to 9023). Each has its own harness, and the new one writes earlier. 23608a3 did not run beside them.

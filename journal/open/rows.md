@@ -47,7 +47,7 @@ the same frames, so a fix needs another record. None of these was built:
 | The counts of the rollups | They tell that a window has lost samples, and not where. The window at each end of an outage has. |
 | The time of each such sample | It is exact, but keeps a key per sample beyond its retention, and needs each sample's origin in the rebuild of rollups. |
 
-Three seeds of `-run RandomFaults` are expected failures in `open_seeds_test.go`. The causes of two are read from logs and
+Some seeds of `-run RandomFaults` are expected failures in `open_seeds_test.go`. Their causes are read from logs and
 code, and no fix has confirmed them.
 
 | Seed | What is known |
@@ -55,6 +55,9 @@ code, and no fix has confirmed them.
 | 97000079 | Cluster time lags by 3 s and steps forward while a device is paused. The device then refuses a right timestamp as future, with a warning, so the reading goes to history only. Its new era seems to be unmapped yet, and `isFuture` adds no delay for the heartbeats that have waited. |
 | 98000000 of the clean stops' test | An extent of refused samples spans accepted rows, and damage takes rows of both kinds. The spool has only the count of the refused ones, so it reports a loss of refused samples at the accepted rows too. That gap lies between samples that lack nothing. It is uncertain, but the checker allows such a one only in a flood. An exact answer needs the indexes of the refused rows. |
 | 602662 of the alarms' test, in a few timings | Damage takes two rows between one that is dated an hour back and a right one. Their times can be any in that hour, so an uncertain `lost` gap lies between every two samples of the earlier runs. Setting `HasAcceptedSamples` for a range that spans an earlier run passed 21 timings and the ledger's tests. It was not kept: after a small step, it would hide lost rows among that run's regular samples. It also changes what `Apply` archives. `TestDamagedRowsAcrossAClockStepSplitNoSamplesOfAnEarlierRun` shows it. |
+
+Seed 12 of `TestOperatorsUnderRandomFaults` has no `lost` gap for one destroyed row, written within 50 ms of a change of the channel list. Before it come a step of the
+device's clock, a rollback of its disk and a recovery, and the spool is damaged twice. One timing of 100 fails, and none of 100 with d63a2c44, which does not tell whether it is new. It is not traced.
 
 Seed 99000002 of `TestCapacitiesWithPowerLossesUnderRandomFaults` has uncertain `lost` gaps between samples that lack nothing. It is not
 traced. It also fails if the spool keeps no dropped run, or 1,024 of them.
@@ -90,7 +93,7 @@ Seeds 2202, 5503 and 7102 were run again on eb118ea.
 | Destroyed rows are in no gap after an overflow and list edits (5503) | The unknown stream above: all twins were wiped, and the spool had dropped the lists. The audit also reads by wildcard, which omits a former channel without rows. |
 | Destroyed rows are in no gap after an overflow (7102) | [A bug](../bugs/rows/overtaken-frame-hides-lost-rows.md). |
 | A subrange has other reasons than the whole | It was seen before [this fix](../bugs/rows/subrange-reads-saved-rows-as-lost.md), and not in eight runs since, four of them mostly of overflowing devices. |
-| Rows that the rollback of a device's disk has destroyed are in certain `no_data` gaps, or in none (71 to 73, with 50 to 60 devices, on a5fa2b06) | Not traced. It resembles the rollback to a cleanly closed copy in the first table. |
+| Rows that the rollback of a device's disk has destroyed are in certain `no_data` gaps, or in none (71 to 73 with 50 to 60 devices, and 4417 with 16) | Not traced. It resembles the rollback to a cleanly closed copy in the first table. |
 | A row that the disk refused counts as saved | No bug: `RowsSaved` includes the rows among `RowsLost`, and history had a `lost` gap. |
 
 ## Leads that were only read

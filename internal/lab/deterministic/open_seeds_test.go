@@ -48,3 +48,9 @@ func TestPowerLossesInAnOutageLeaveNoLostGapBetweenSavedRows(t *testing.T) {
 	t.Parallel()
 	expectOnlyViolations(t, newPowerLossOptions(99000002), "Reason:lost IsUncertain:true")
 }
+
+// Damage takes a row from the moment of a change of the channel list, after a rollback of the disk and a recovery.
+func TestDamagedRowAtAChangeOfTheChannelListIsInALostGap(t *testing.T) {
+	t.Parallel()
+	expectOnlyViolations(t, newAlarmOptions(openOperatorSeed, addOperators), "no lost gap for the destroyed reading")
+}

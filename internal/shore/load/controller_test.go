@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 // testTwin models a twin whose gateways follow its level a second late. Its work is in shares of its capacity.
@@ -86,4 +87,13 @@ func TestBacklogThatMakesHighStaleShedsAtOnce(t *testing.T) {
 	if w.run(15 * time.Second); w.backlog > maxDelay {
 		t.Errorf("the backlog is %v after 15 s", w.backlog)
 	}
+}
+
+// The twin is ready once its backlog has drained, so its level decides as soon as another replica stops.
+func TestLevelDegradesNoLaneOnceAPausedTwinHasCaughtUp(t *testing.T) {
+	w := testTwin{highWork: 0.05, otherWork: 0.15, backlog: 4 * time.Second}
+	for w.backlog > 0 {
+		w.run(Interval)
+	}
+	expect.Failure(t, w.GetLevel() > link.StageDecimateLow.GetStart(), "the level is %d", w.GetLevel())
 }
