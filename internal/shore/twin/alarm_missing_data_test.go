@@ -144,3 +144,36 @@ func TestRemovalOfTheLastRuleKeepsTheSilencingOfTheLinkAlarm(t *testing.T) {
 		expect.Equal(t, "active and silenced", []bool{link.IsActive, link.IsSilenced()}, []bool{true, true})
 	}
 }
+
+func TestLostQuorumRaisesTheLinkAlarmOnlyIfDevicesStayAway(t *testing.T) {
+	for name, item := range map[string]struct {
+		run      func(f *chatterFixture)
+		expected []string
+	}{
+		"devices return": {func(f *chatterFixture) {
+			f.runDevices(20)
+			f.runDevices(60, 0, 1, 2)
+		}, nil},
+		"one stays away": {func(f *chatterFixture) { f.runDevices(40, 0, 1) }, []string{"raised deviced2"}},
+		"all stay away":  {func(f *chatterFixture) { f.runDevices(31) }, []string{"raised link"}},
+		"the link fails after their return": {func(f *chatterFixture) {
+			f.runDevices(2, 0, 1, 2)
+			f.runDevices(6)
+		}, []string{"raised link"}},
+		"further outages give no more time": {func(f *chatterFixture) {
+			f.runDevices(5)
+			f.nowMs += 60_000
+			f.apply()
+		}, []string{"raised link"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newChatterFixture(t, 3, 1)
+			f.runDevices(2, 0, 1, 2)
+			f.nowMs += 45_000
+			f.apply()
+			f.restoreSnapshot(f.takeSnapshot())
+			item.run(f)
+			expect.Equal(t, "events", f.listBuiltInEvents(), item.expected)
+		})
+	}
+}

@@ -183,6 +183,7 @@ func (c *coder) codeHeader(e *Engine) {
 	codeList(c, &e.watchedChannels, c.codeWatchedChannels)
 	codeList(c, (*[]OutOfService)(&e.outOfService), c.codeOutOfService)
 	if c.version >= episodesVersion {
+		c.codeVarints(&e.resumedMs)
 		codeList(c, &e.formerRuleChannels, func(former *ruleChannel) {
 			c.codeStrings(&former.name, &former.expression)
 		})

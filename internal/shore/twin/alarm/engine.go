@@ -25,8 +25,10 @@ type Engine struct {
 	devices      []*Device
 	link         *point
 	outOfService serviceList
-	// lastLinkDownMs is the cluster time at which the link alarm was last found active.
+	// lastLinkDownMs is the cluster time at which most devices were last found silent.
 	lastLinkDownMs, nextCheckMs int64
+	// resumedMs is the cluster time at which the last outage of shore ended.
+	resumedMs int64
 	// sequence is that of the last event that TakeEvents returned.
 	sequence uint64
 	released releasedState

@@ -10,6 +10,8 @@ const (
 	narrowDelayMs   = 6000
 	// recoveryMs is the time that devices and lanes get to resume after a wider alarm has cleared.
 	recoveryMs = 30_000
+	// minOutageMs exceeds the time between the entries of a site that has a quorum, and has just heard its devices.
+	minOutageMs = 2000
 )
 
 var (
@@ -31,9 +33,12 @@ func (e *Engine) Advance(nowMs int64) {
 	if nowMs < e.nextCheckMs {
 		return
 	}
+	if e.HasVersion(episodesVersion) && e.followsShoreOutage(nowMs) {
+		e.resumedMs = nowMs
+	}
 	e.nextCheckMs = nowMs + checkIntervalMs
 	e.endOutOfService(func(entry *OutOfService) bool { return nowMs >= entry.UntilMs }, Author{}, nowMs)
-	supervisedCount, silentCount, overdueCount := 0, 0, 0
+	supervisedCount, silentCount, overdueCount, resumingCount := 0, 0, 0, 0
 	for _, d := range e.devices {
 		// A device that is out of service can be switched off, so its silence says nothing of the link.
 		if !d.isSupervised() || d.isOutOfService() && d.getSilenceMs(nowMs) >= 0 {
@@ -44,14 +49,18 @@ func (e *Engine) Advance(nowMs int64) {
 			silentCount++
 			if silenceMs >= linkDelayMs {
 				overdueCount++
+				if d.heardMs < e.resumedMs && nowMs-e.resumedMs < recoveryMs {
+					resumingCount++
+				}
 			}
 		}
 	}
 	// The link alarm clears only once most devices are heard again.
-	isLinkDown := 2*overdueCount > supervisedCount || e.link.status.IsActive && 2*silentCount > supervisedCount
+	isLinkDown := 2*(overdueCount-resumingCount) > supervisedCount ||
+		e.link.status.IsActive && 2*silentCount > supervisedCount
 	e.link.setActive(&e.recorder, isLinkDown, nowMs)
 	e.link.checkTimers(&e.recorder, nowMs)
-	if isLinkDown {
+	if isLinkDown || 2*overdueCount > supervisedCount {
 		e.lastLinkDownMs = nowMs
 	}
 	// After a jump of cluster time, the delays of all scopes end together, and the link's is checked first.
@@ -68,6 +77,22 @@ func (e *Engine) Advance(nowMs int64) {
 		d.checkPoints(nowMs, isIndependent)
 		e.CollectEvents(d)
 	}
+}
+
+// followsShoreOutage reports whether a pause of the log, as without a quorum, has made most devices silent.
+func (e *Engine) followsShoreOutage(nowMs int64) bool {
+	pauseMs, balance := nowMs-e.nextCheckMs, 0
+	if pauseMs < minOutageMs {
+		return false
+	}
+	for _, d := range e.devices {
+		if d.isSupervised() && e.nextCheckMs-d.heardMs < min(pauseMs, d.silentAfterMs) {
+			balance++
+		} else if d.isSupervised() && !d.isOutOfService() {
+			balance--
+		}
+	}
+	return balance > 0
 }
 
 // getSilenceMs returns for how long the device has been silent. It is negative if the device is not.
@@ -135,7 +160,10 @@ func (p *point) checkTimers(r *recorder, nowMs int64) {
 
 // InvalidateValues makes every stream stale. It is for a new epoch or era.
 func (e *Engine) InvalidateValues(nowMs int64) {
-	e.nextCheckMs = 0
+	if e.nextCheckMs = min(e.nextCheckMs, nowMs); !e.HasVersion(episodesVersion) {
+		e.nextCheckMs = 0
+	}
+	e.resumedMs = min(e.resumedMs, nowMs)
 	for _, d := range e.devices {
 		d.isChanged = true
 		for _, p := range d.points {
