@@ -35,8 +35,13 @@ type loadMonitor struct {
 
 	// The other fields belong to monitorLoad.
 	controller      load.Controller
-	siteControllers map[string]load.Controller
+	siteControllers map[string]siteController
 	warningTime     time.Duration
+}
+
+type siteController struct {
+	load.Controller
+	speed load.ApplySpeed
 }
 
 type siteLoad struct {
@@ -65,15 +70,21 @@ func (n *Node) monitorLoad(ctx context.Context) {
 
 func (m *loadMonitor) updateControllers(now time.Duration, current *directory) {
 	var backlogs []time.Duration
-	previous := m.siteControllers
-	m.siteControllers = make(map[string]load.Controller, len(previous))
+	previous, catchingUpCount := m.siteControllers, 0
+	m.siteControllers = make(map[string]siteController, len(previous))
 	for site, group := range current.groups {
 		controller, backlog := previous[site], group.GetApplyBacklog(now)
-		controller.Update(load.NewSiteSample(backlog))
+		controller.speed.Update(group.GetAppliedTimeMs())
+		sample := load.NewSiteSample(backlog)
+		if sample.IsCatchingUp = controller.speed.IsCatchingUp(); sample.IsCatchingUp {
+			catchingUpCount++
+		}
+		controller.Update(sample)
 		m.siteControllers[site], backlogs = controller, append(backlogs, backlog)
 	}
 	sample, areSitesSaturated := load.NewNodeSample(m.scheduler.TakeOccupancy(), backlogs)
 	sample.Delay = max(sample.Delay, m.liveQueue.GetDelay(now))
+	sample.IsCatchingUp = 2*catchingUpCount > len(backlogs)
 	m.controller.Update(sample)
 	m.isBusy.Store(m.controller.GetLevel() > 0 || sample.IsSaturated())
 	m.areSitesSaturated.Store(areSitesSaturated)

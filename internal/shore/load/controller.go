@@ -79,6 +79,8 @@ func (c *Controller) Update(sample Sample) {
 	case excess < 0 && (!sample.IsSaturated() || delayError <= 0):
 		// The square makes the level creep up to the limit, and drop quickly once the load has gone.
 		c.lower(excess * excess)
+	case sample.IsCatchingUp && c.stage <= float64(link.StageDecimateLow):
+		// No lane was degraded in these entries, so the whole load fits, and the backlog is that of a pause or a cut.
 	case excess >= 0 && sample.Delay > staleDelay:
 		c.degradeLanes(max(rate, staleGain), link.LoadStageCount)
 	case delayError <= 0 || isDraining:

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/link"
-	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 // testTwin models a twin whose gateways follow its level a second late. Its work is in shares of its capacity.
@@ -18,6 +17,12 @@ type testTwin struct {
 	// laneDelay is the further time until a lane follows a falling level.
 	laneDelay time.Duration
 	levels    []link.LoadLevel
+	// queue has the work that is left of each Interval's entries, and appliedTime is the time that they follow.
+	queue       []time.Duration
+	appliedTime time.Duration
+	speed       ApplySpeed
+	// pauseEnd is the index in levels at which the entries of a pause have arrived.
+	pauseEnd int
 }
 
 // run returns the highest level and the longest backlog of the next duration.
@@ -32,10 +37,23 @@ func (w *testTwin) run(duration time.Duration) (maxLevel link.LoadLevel, maxBack
 		work := w.highWork + w.otherWork*remaining + w.backfillWork*w.backfillShare
 		pending := w.backlog + time.Duration(work*float64(Interval))
 		w.backlog = max(pending-Interval, 0)
-		w.Update(Sample{Occupancy: float64(pending-w.backlog) / float64(Interval), Delay: w.backlog})
+		w.queue = append(w.queue, time.Duration(work*float64(Interval)))
+		w.applyQueue(pending - w.backlog)
+		delay := min(w.backlog, time.Duration(len(w.levels)-w.pauseEnd)*Interval)
+		w.Update(Sample{float64(pending-w.backlog) / float64(Interval), delay, w.speed.IsCatchingUp()})
 		maxLevel, maxBacklog = max(maxLevel, w.GetLevel()), max(maxBacklog, w.backlog)
 	}
 	return maxLevel, maxBacklog
+}
+
+func (w *testTwin) applyQueue(work time.Duration) {
+	for ; len(w.queue) > 0 && w.queue[0] <= work; w.queue = w.queue[1:] {
+		work, w.appliedTime = work-w.queue[0], w.appliedTime+Interval
+	}
+	if len(w.queue) > 0 {
+		w.queue[0] -= work
+	}
+	w.speed.Update(w.appliedTime.Milliseconds())
 }
 
 func TestLevelSettlesAtTheFirstStageThatEndsTheOverload(t *testing.T) {
@@ -91,9 +109,16 @@ func TestBacklogThatMakesHighStaleShedsAtOnce(t *testing.T) {
 
 // The twin is ready once its backlog has drained, so its level decides as soon as another replica stops.
 func TestLevelDegradesNoLaneOnceAPausedTwinHasCaughtUp(t *testing.T) {
-	w := testTwin{highWork: 0.05, otherWork: 0.15, backlog: 4 * time.Second}
-	for w.backlog > 0 {
-		w.run(Interval)
+	for _, work := range []float64{0.2, 0.4, 0.6} {
+		w := testTwin{highWork: work / 4, otherWork: work * 3 / 4}
+		w.run(time.Second)
+		for range 25 * time.Second / Interval {
+			entryWork := time.Duration(work * float64(Interval))
+			w.queue, w.backlog = append(w.queue, entryWork), w.backlog+entryWork
+		}
+		w.pauseEnd = len(w.levels)
+		if level, _ := w.run(2 * time.Minute); level > link.StageDecimateLow.GetStart() || w.backlog > 0 {
+			t.Errorf("with work %v, the level reached %d, and the backlog is %v", work, level, w.backlog)
+		}
 	}
-	expect.Failure(t, w.GetLevel() > link.StageDecimateLow.GetStart(), "the level is %d", w.GetLevel())
 }

@@ -11,6 +11,8 @@ type Sample struct {
 	Occupancy float64
 	// Delay is how long committed entries now wait to be applied.
 	Delay time.Duration
+	// IsCatchingUp is ApplySpeed.IsCatchingUp, for a node that of most sites.
+	IsCatchingUp bool
 }
 
 // IsSaturated reports whether the sample is above the target.
@@ -41,3 +43,27 @@ func getLowerMedian(sorted []time.Duration) time.Duration {
 	}
 	return sorted[(len(sorted)-1)/2]
 }
+
+// ApplySpeed is the smoothed cluster time that a replica applies per second.
+type ApplySpeed struct {
+	appliedTimeMs int64
+	speed         float64
+}
+
+// Update takes the cluster time of the last applied entry, once in each Interval.
+func (s *ApplySpeed) Update(appliedTimeMs int64) {
+	if s.appliedTimeMs > 0 {
+		// The limit keeps a step of the time, as after a copy of the site, from counting for more than a few seconds.
+		const maxSpeed = 20
+		// The smoothing spans a scan of all sources, whose entries take longer than those that follow it.
+		const weight = float64(Interval) / float64(time.Second)
+		speed := float64(appliedTimeMs-s.appliedTimeMs) / float64(Interval.Milliseconds())
+		s.speed += (min(max(speed, 0), maxSpeed) - s.speed) * weight
+	} else {
+		s.speed = 1
+	}
+	s.appliedTimeMs = appliedTimeMs
+}
+
+// IsCatchingUp reports whether the replica is so fast that the entries alone would leave it below the target occupancy.
+func (s *ApplySpeed) IsCatchingUp() bool { return s.speed*targetOccupancy > 1 }

@@ -185,6 +185,7 @@ func (a *applier) applyEntries(log *storage.Log, entries []committedEntry) (resu
 		if err := a.applyEntry(entry); err != nil {
 			return result, fmt.Errorf("entry %d: %w", entry.Index, err)
 		}
+		a.replica.summary.appliedTimeMs.Store(entry.TimeMs)
 		agreement := a.jobAgreement
 		isAgreed := a.isDecided(agreement) && agreement.Own == agreement.Agreed
 		if isAgreed {

@@ -19,8 +19,12 @@ type Summary struct {
 type SummaryReader struct {
 	current atomic.Pointer[Summary]
 	// backlogStart is the monotonic time at which the oldest unfinished apply job was queued, or 0.
-	backlogStart atomic.Int64
+	backlogStart  atomic.Int64
+	appliedTimeMs atomic.Int64
 }
+
+// GetAppliedTimeMs returns the cluster time of the last applied entry, also during a job.
+func (s *SummaryReader) GetAppliedTimeMs() int64 { return s.appliedTimeMs.Load() }
 
 // GetApplyBacklog returns how long the oldest committed entry has waited to be applied. It is 0 while a replica catches
 // up after its start, which no lower load would spare it.
