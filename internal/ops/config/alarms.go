@@ -8,6 +8,7 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
+	"twinsync.example/twinsync/internal/ops/revision"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 )
 
@@ -75,6 +76,23 @@ func ValidateAlertmanagers(servers []Alertmanager) error {
 		return fmt.Errorf("alertmanagers: entry %d %s", index+1, problem)
 	}
 	return nil
+}
+
+// HashAlertmanagers returns the hashes of the URLs of servers, which are valid, without their passwords.
+func HashAlertmanagers(servers []Alertmanager) (hashes []revision.Hash) {
+	for _, server := range servers {
+		parsed, _ := url.Parse(server.URL)
+		hashes = append(hashes, revision.HashObject([]byte(parsed.Redacted())))
+	}
+	return hashes
+}
+
+// lacksAlertmanagers reports whether the plan of source has a server that servers does not.
+func lacksAlertmanagers(servers []Alertmanager, source *revision.Revision) bool {
+	hashes := HashAlertmanagers(servers)
+	return slices.ContainsFunc(source.Alertmanagers, func(hash revision.Hash) bool {
+		return !slices.Contains(hashes, hash)
+	})
 }
 
 // resolveAlertmanagers returns a copy of servers whose relative paths start at directory.

@@ -218,7 +218,9 @@ func (l *nodeLoader) loadRevision(source *revision.Revision, file NodeFile) erro
 	}
 	origin := file.getOrigin()
 	origin.FirstRevision, origin.path, origin.inUse, origin.state.Number = l.firstPath, l.path, source, source.Number
-	if len(overrides) > 0 {
+	if twin, isTwin := file.(*Twin); isTwin && lacksAlertmanagers(twin.Alertmanagers, source) {
+		origin.state.Problem = "does not notify the plan's alertmanagers; install its directory, and restart it"
+	} else if len(overrides) > 0 {
 		origin.state.Problem = protocol.LimitRevisionProblem(
 			"its own files override the plan's " + strings.Join(overrides, ", "))
 	}

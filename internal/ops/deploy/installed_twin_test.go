@@ -42,3 +42,18 @@ func TestProvisionalTwinTrustsTheAuthoritiesOfItsInstalledRevision(t *testing.T)
 	})
 	expect.Equal(t, "the authority count", len(expect.Must(pki.Load(credentialPath)).ListCertificates()), 2)
 }
+
+func TestTwinReportsAPlannedAlertmanagerUntilItsFileHasIt(t *testing.T) {
+	directory, installed := expect.Must(createDeployment(t, channelList)), t.TempDir()
+	expect.NoError(t, os.CopyFS(installed, os.DirFS(directory)))
+	follower := config.NewFollower(loadTwin(t, installed), config.FollowerOptions[config.Twin]{
+		Apply: func(config.Twin) ([]string, error) { return nil, nil }, Logger: slog.New(slog.DiscardHandler),
+	})
+	editFile(t, filepath.Join(directory, PlanName), "tokens:", "alertmanagers: [http://alerts.example]\ntokens:")
+	applied := applyRevision(directory)
+	expect.NoError(t, follower.Deliver(applied.Encode()))
+	expectText(t, follower.GetState().DescribeDifference(applied.Number), "does not notify the plan's alertmanagers")
+	expect.NoError(t, os.WriteFile(filepath.Join(installed, "twin-1", configName),
+		[]byte(readText(directory, "twin-1/"+configName)), 0o600), follower.ReloadFile())
+	expect.Equal(t, "the difference", follower.GetState().DescribeDifference(applied.Number), "")
+}

@@ -115,6 +115,7 @@ func (r *renderer) render(plan *Plan) error {
 		LagLimits:      plan.LagLimits,
 		Training:       plan.Training,
 	}
+	r.draft.Alertmanagers = config.HashAlertmanagers(plan.Alertmanagers)
 	if err := addLabels(plan, &shared); err != nil {
 		return err
 	}

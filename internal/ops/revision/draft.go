@@ -17,8 +17,10 @@ type Draft struct {
 	Credentials
 	// Certificates is the twins'. No node uses Holders.
 	Certificates, Holders Hash
-	Sites                 map[string]*SiteDraft
-	objects               Objects
+	// Alertmanagers is Manifest.Alertmanagers.
+	Alertmanagers []Hash
+	Sites         map[string]*SiteDraft
+	objects       Objects
 }
 
 // SiteDraft is the content of one site's Manifest.
@@ -39,7 +41,7 @@ func (r *Revision) NewDraft(verifier Verifier) (*Draft, error) {
 	}
 	draft := &Draft{
 		Settings: r.Settings, Credentials: r.Credentials, Certificates: r.Certificates, Holders: r.Holders,
-		Sites: map[string]*SiteDraft{}, objects: maps.Clone(r.Objects),
+		Alertmanagers: r.Alertmanagers, Sites: map[string]*SiteDraft{}, objects: maps.Clone(r.Objects),
 	}
 	for name, site := range sites {
 		draft.Sites[name] = &SiteDraft{
@@ -64,6 +66,7 @@ func (d *Draft) IsEqual(other *Draft) bool {
 			slices.Equal(a.Revoked, b.Revoked)
 	}
 	return d.Settings == other.Settings && d.Certificates == other.Certificates &&
+		slices.Equal(d.Alertmanagers, other.Alertmanagers) &&
 		reflect.DeepEqual(d.Credentials, other.Credentials) && maps.EqualFunc(d.Sites, other.Sites, isSameSite)
 }
 
@@ -96,7 +99,7 @@ func (d *Draft) Sign(header Header, signer Signer) (*Revision, error) {
 	header.Ancestors = header.Ancestors[max(len(header.Ancestors)-MaxAncestorCount, 0):]
 	root := &Revision{Objects: Objects{}, Manifest: Manifest{
 		Header: header, Credentials: d.Credentials, Certificates: d.Certificates, Settings: d.Settings,
-		Holders: d.Holders, Sites: map[string]Hash{},
+		Holders: d.Holders, Alertmanagers: d.Alertmanagers, Sites: map[string]Hash{},
 	}}
 	for _, hash := range root.ListHashes() {
 		root.Objects[hash] = d.objects[hash]

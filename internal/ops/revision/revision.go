@@ -96,6 +96,8 @@ type Manifest struct {
 	Certificates Hash `json:"certificates,omitempty"`
 	// Holders names, in the twins' manifest, the credential of each node. It is empty if release 0.5.0 has signed.
 	Holders Hash `json:"holders,omitempty"`
+	// Alertmanagers identifies, in the twins' manifest, those of the plan. Only a twin's own file has their settings.
+	Alertmanagers []Hash `json:"alertmanagers,omitempty"`
 	// Site is empty in the twins' manifest.
 	Site string `json:"site,omitempty"`
 	// Settings names the YAML of the twins, or of the site's gateways.
