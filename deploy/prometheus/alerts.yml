@@ -89,7 +89,9 @@ groups:
           summary: >-
             Cluster time is {{ $value | humanizeDuration }} behind the twins' clocks. See 'Cluster time' in the manual.
       - alert: TwinsyncHighStreamsStale
-        expr: min by (site) (twinsync_stale_streams{priority="high"} / twinsync_streams{priority="high"}) > 0.01
+        expr: >
+          min by (site) ((twinsync_stale_streams - twinsync_out_of_service_stale_streams or twinsync_stale_streams)
+            / twinsync_streams{priority="high"}) > 0.01
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "{{ $value | humanizePercentage }} of the high streams of {{ $labels.site }} are stale."}
@@ -220,6 +222,8 @@ groups:
         expr: >
           max by (site, device) (twinsync_device_connected and on (instance, site) twinsync_replica_ready == 1) == 0
           and on (site) max by (site) (twinsync_gateway_reporting and on (instance, site) twinsync_replica_ready == 1) == 1
+          unless on (site, device)
+            (twinsync_device_out_of_service and on (instance, site) twinsync_replica_ready == 1) == 1
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -228,6 +232,8 @@ groups:
         expr: >
           min by (site, device) (twinsync_device_source_error
             and on (instance, site) twinsync_replica_ready == 1) == 1
+          unless on (site, device)
+            (twinsync_device_out_of_service and on (instance, site) twinsync_replica_ready == 1) == 1
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -237,6 +243,7 @@ groups:
           min by (site, device) (twinsync_device_channels_without_data
             and on (instance, site) twinsync_replica_ready == 1) > 0
           unless on (site, device) twinsync_device_source_error == 1
+          unless on (site, device) twinsync_device_out_of_service
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -273,6 +280,7 @@ groups:
           and on (site, device) twinsync_device_connected == 1
           unless on (site, device) twinsync_device_source_error == 1
           unless on (site) twinsync_shed_lanes > 0
+          unless on (site, device) twinsync_device_out_of_service
         for: 1m
         labels: {severity: warning}
         annotations:

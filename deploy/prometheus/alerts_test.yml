@@ -125,6 +125,31 @@ tests:
           - {labels: '{alertname="TwinsyncLinkDown", severity="critical"}', value: 1}
           - {labels: '{alertname="TwinsyncHighStreamsStale", severity="critical"}', value: 1}
 
+  - name: a device that is out of service is switched off
+    interval: 1m
+    input_series:
+      - {series: 'up{job="twinsync", instance="a"}', values: '1x30'}
+      - {series: 'twinsync_replica_ready{site="s", instance="a"}', values: '1x30'}
+      - {series: 'twinsync_replica_ready{site="s", instance="b"}', values: '1x30'}
+      - {series: 'twinsync_replica_ready{site="s", instance="c"}', values: '1x30'}
+      - {series: 'twinsync_gateway_reporting{site="s", instance="a", gateway="g"}', values: '1x30'}
+      - {series: 'twinsync_device_connected{site="s", instance="a", device="d"}', values: '0x30'}
+      - {series: 'twinsync_device_source_error{site="s", instance="a", device="d"}', values: '1x30'}
+      - {series: 'twinsync_device_out_of_service{site="s", instance="a", device="d"}', values: '1x19 0x10'}
+      - {series: 'twinsync_streams{site="s", instance="a", priority="high"}', values: '100x30'}
+      - {series: 'twinsync_stale_streams{site="s", instance="a", priority="high"}', values: '10x30'}
+      - {series: 'twinsync_out_of_service_stale_streams{site="s", instance="a", priority="high"}', values: '10x19 0x10'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 19m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="TwinsyncDeviceDisconnected"}', value: 1}
+          - {labels: '{alertname="TwinsyncDeviceSourceError"}', value: 1}
+          - {labels: '{alertname="TwinsyncHighStreamsStale"}', value: 1}
+
   - name: devices with old losses and refusals reconnect
     interval: 1m
     input_series:

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -135,6 +136,9 @@ func TestOutOfServiceShowsInListsAndOverviews(t *testing.T) {
 	device := expect.Must(f.twins.GetOverview(t.Context(), otherSite))[0]
 	expect.Equal(t, "overview", fmt.Sprint(device.OutOfService.GetComment(), device.AlarmCounts.GetSilencedCount()),
 		"blade2")
+	_, metrics := sendRequest(t, "GET", f.Nodes[1].URL+"/metrics", "", "Authorization", "Bearer "+apitest.ReadToken)
+	expect.Equal(t, "metric", strings.Contains(metrics, `twinsync_device_out_of_service{device="a",site="north"} 1`),
+		true)
 	f.Advance(time.Minute)
 	device = expect.Must(f.twins.GetOverview(t.Context(), otherSite))[0]
 	expect.Equal(t, "afterwards", fmt.Sprint(device.OutOfService == nil,

@@ -43,6 +43,9 @@ type DeviceSummary struct {
 	channelsWithoutData []string
 }
 
+// GetName returns the device's name.
+func (d *DeviceSummary) GetName() string { return d.name }
+
 // SummarizeDevices reads one device per view. A summary needs no consistent cut of the site, and
 // one long view would hold up the state machine and, behind it, every point read.
 func (s *Site) SummarizeDevices() ([]DeviceSummary, error) {

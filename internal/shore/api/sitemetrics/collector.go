@@ -12,6 +12,7 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/api/live"
 	"twinsync.example/twinsync/internal/shore/twin"
+	"twinsync.example/twinsync/internal/shore/twin/alarm"
 )
 
 // Prefix starts the name of every metric of a twin node.
@@ -44,11 +45,12 @@ func (c Collector) Collect(output chan<- prometheus.Metric) {
 		for _, model := range status.Models {
 			e.withLabel("channel_list", model.ChannelList).emitModel(model)
 		}
+		alarms := local.Twin.GetAlarms()
 		if summaries, err := local.SummarizeDevices(); err == nil {
-			e.emitStreams(summaries)
+			e.emitStreams(summaries, alarms)
 		}
 		if health, err := c.GetHealth(local); err == nil {
-			e.emitFleetHealth(health)
+			e.emitFleetHealth(health, alarms)
 		}
 	}
 }
@@ -195,15 +197,20 @@ func (e emitter) emitModel(model *apiv1.ModelStatus) {
 	e.emitGauge("model_training_state", "The number of the channel list's TrainingState.", float64(model.TrainingState))
 }
 
-func (e emitter) emitStreams(summaries []live.DeviceSummary) {
+func (e emitter) emitStreams(summaries []live.DeviceSummary, alarms *alarm.View) {
 	for priority := range schema.Priority(schema.PriorityCount) {
-		var total live.StreamCounts
+		var total, outOfService live.StreamCounts
 		for index := range summaries {
-			total.Add(summaries[index].Lanes[priority])
+			summary := &summaries[index]
+			if total.Add(summary.Lanes[priority]); alarms.FindOutOfService(summary.GetName()).UntilMs != 0 {
+				outOfService.Add(summary.Lanes[priority])
+			}
 		}
 		e := e.withLabel("priority", priority.String())
 		e.emitGauge("streams", "Registered streams.", float64(total.Stale+total.Bad+total.Widened+total.Fresh))
 		e.emitGauge("stale_streams", "Streams that are stale.", float64(total.Stale))
+		e.emitGauge("out_of_service_stale_streams", "Stale streams of devices that are out of service.",
+			float64(outOfService.Stale))
 		e.emitGauge("bad_streams", "Fresh streams whose quality is not good.", float64(total.Bad))
 	}
 }

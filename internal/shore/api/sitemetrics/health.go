@@ -2,9 +2,10 @@ package sitemetrics
 
 import (
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/shore/twin/alarm"
 )
 
-func (e emitter) emitFleetHealth(health *apiv1.GetFleetHealthResponse) {
+func (e emitter) emitFleetHealth(health *apiv1.GetFleetHealthResponse, alarms *alarm.View) {
 	for _, gateway := range health.Gateways {
 		e.withLabel("gateway", gateway.Gateway).emitFlag("gateway_reporting",
 			"Whether a planned or known gateway has reported in the last 15 s.", gateway.Reporting)
@@ -12,6 +13,8 @@ func (e emitter) emitFleetHealth(health *apiv1.GetFleetHealthResponse) {
 	}
 	for _, device := range health.Devices {
 		e.withLabel("device", device.Device).emitDevice(device)
+		e.withLabel("device", device.Device).emitFlag("device_out_of_service", "Whether the device is out of service.",
+			alarms.FindOutOfService(device.Device).UntilMs != 0)
 		e.withLabel("node", device.Device).emitRevision(device.Revision)
 	}
 }
