@@ -134,3 +134,13 @@ func TestNewRuleCoversBackfillWithAClockBehindAfterALaterRowOfAnotherLane(t *tes
 	}
 	expect.Equal(t, "raises", o.listEventTimes("raised"), []int64{3 - hourMs})
 }
+
+func TestJournalNamesTheSettingsThatAnEditHasChanged(t *testing.T) {
+	o := newOrderFixture(t, time.Second)
+	o.executeAlarmCommand(alarm.Command{
+		Action: alarm.SetRules, Author: alarm.Author{Comment: "gusts"},
+		Rules: []alarmrule.Rule{{Name: "overspeed", Condition: "speed > 20", OnDelay: 5 * time.Second, Deadband: 0.5}},
+	})
+	events := o.readAlarmJournal()
+	expect.Equal(t, "comment", events[len(events)-1].Comment, "gusts; on_delay from 1s to 5s; deadband from 0 to 0.5")
+}

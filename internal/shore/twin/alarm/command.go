@@ -287,36 +287,6 @@ func checkDeviceGuards(
 	return nil
 }
 
-func (e *Engine) recordRuleChanges(byName map[string]*rule, author Author, nowMs int64) {
-	recordDifference := func(kind EventKind, rules map[string]*rule, isChanged func(*rule) bool) {
-		var names []string
-		for name, r := range rules {
-			if isChanged(r) {
-				names = append(names, name)
-			}
-		}
-		slices.Sort(names)
-		for _, name := range names {
-			event := e.record(&point{rule: rules[name]}, kind, nowMs, author)
-			event.Comment = cmp.Or(event.Comment, describeOverride(e.rules.byName[name], byName[name]))
-		}
-	}
-	recordDifference(EventRuleRemoved, e.rules.byName, func(r *rule) bool { return byName[r.Name] == nil })
-	recordDifference(EventRuleSet, byName, func(r *rule) bool { return e.rules.byName[r.Name] != r })
-}
-
-// describeOverride returns the comment of a change from old to next, which can be nil, if that concerns the rule of an
-// operator.
-func describeOverride(old, next *rule) string {
-	switch {
-	case old == nil || next == nil || old.overridden == next.overridden:
-		return ""
-	case next.isPlanned:
-		return "replaces an operator's rule, which returns when the plan drops this one"
-	}
-	return "the operator's rule returns"
-}
-
 func (e *Engine) countStreams() map[*rule]int {
 	counts := map[*rule]int{}
 	for _, d := range e.devices {
