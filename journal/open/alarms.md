@@ -5,6 +5,7 @@
 - Removing a rule or a device ends its alarms and alerts. An operator asks for that, and the journal has the event.
 - A guard's pattern is resolved once, and any job can remove it. The watch is then undetermined, never wrong.
 - Two deployments with one site name and one Alertmanager have the same labels. The manual requires different names.
+- An excursion while a device was out of service is raised, as late, if its backfill arrives after the return to service. It is true, and errs towards a page.
 - Two restores reuse a sequence only if their cluster times differ by less than 1 ms per 1,000 events.
 
 ## Not reproduced

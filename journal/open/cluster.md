@@ -61,14 +61,9 @@ real setback looks the same to it, and there the floor keeps P4. The seed passed
 | Keep only the late spans | Their sealed partition, their holes and their models must stay too, and `Apply` deletes models by the horizon. |
 | Seal the late rows' statistics into a second file for the range | It would work. It needs a new kind of file in the manifest, in backups and in repairs, a capability, and reads that merge two files. |
 
-## A twin's load level outlasts its catch-up
+## A steady shortage of CPU
 
-An independent, model-made test of the fixes to overload paused a twin for 25 s, waited for `/readyz`, and stopped another. In three runs of three, lanes were decimated for 4 s or more and
-a lease ended, while the twin used 0.2 cores. a4617861 has no such effect. The backlog of a catch-up raises the level, except after a start, and the level falls by at most 0.72 stages a second.
-No fix was built. Dropping the level when a backlog ends would bring back [the oscillation](../bugs/cluster/overload-level-oscillates.md). Treating a replica that has been paused like one that has just started is untried.
-`TestLevelDegradesNoLaneOnceAPausedTwinHasCaughtUp` is an expected failure.
-
-That test also ran the steady shortage of the oscillation's entry again, at idle priority on shared CPUs. `high` was blind for 2.7 and 16.1 s. On reserved CPUs, one run passed and one was blind once for 3.8 s, so that fix is incomplete.
+An independent, model-made test ran the steady shortage of [the oscillation's entry](../bugs/cluster/overload-level-oscillates.md) again, at idle priority on shared CPUs. `high` was blind for 2.7 and 16.1 s. On reserved CPUs, one run passed and one was blind once for 3.8 s, so that fix is incomplete.
 
 ## Run without a finding (J73)
 
