@@ -148,7 +148,8 @@ func (c *Client) refreshRoutes() {
 
 func isSiteWildcard(p pattern.Pattern) bool { return !p.Site.IsLiteral() }
 
-// findRoutes returns a route to each site that a pattern selects. Each has its own pool, for one stream.
+// findRoutes returns a route to each site that a pattern selects. Each has its own pool, for one stream. With the
+// error for a wildcard that selects none, it returns the routes of the other patterns.
 func (c *Client) findRoutes(ctx context.Context, patterns []pattern.Pattern, waitsForAll bool) ([]route, error) {
 	sites, err := c.ListSites(ctx)
 	hasWildcard := slices.ContainsFunc(patterns, isSiteWildcard)
@@ -160,6 +161,7 @@ func (c *Client) findRoutes(ctx context.Context, patterns []pattern.Pattern, wai
 		sites, listingURLs = c.reconcileSites(ctx, sites, waitsForAll)
 	}
 	listedCount := len(sites)
+	var unmatchedErr error
 	for _, p := range patterns {
 		switch {
 		case slices.ContainsFunc(sites, func(site *apiv1.Site) bool { return p.Site.Match(site.GetName()) }):
@@ -167,7 +169,7 @@ func (c *Client) findRoutes(ctx context.Context, patterns []pattern.Pattern, wai
 			// The site's own request reports why it is not listed.
 			sites = append(sites, &apiv1.Site{Name: string(p.Site)})
 		default:
-			return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("pattern %q matches no site", p))
+			unmatchedErr = connect.NewError(connect.CodeNotFound, fmt.Errorf("pattern %q matches no site", p))
 		}
 	}
 	var routes []route
@@ -197,7 +199,7 @@ func (c *Client) findRoutes(ctx context.Context, patterns []pattern.Pattern, wai
 		}
 		routes = append(routes, r)
 	}
-	return routes, nil
+	return routes, unmatchedErr
 }
 
 // groupRoutes returns the routes of each stream. Those that share one have the same nodes.

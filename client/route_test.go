@@ -16,8 +16,11 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/schema/pattern"
 	"twinsync.example/twinsync/internal/shore/api/apitest"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
@@ -206,4 +209,11 @@ func TestEachSiteNameSelectsOnlyItsOwnHistory(t *testing.T) {
 		expect.NoError(t, err)
 		expect.Equal(t, "numbers by site", numbers, expected)
 	}
+}
+
+func TestWildcardWithoutASiteStopsTheDiscoveryOfNoOther(t *testing.T) {
+	patterns := expect.Must(pattern.ParseList([]string{"removed*/*/speed", "*/*/speed"}))
+	sites, err := apitest.New(t).NewClient(apitest.ReadToken).ListRoutedSites(t.Context(), patterns)
+	apitest.ExpectError(t, err, connect.CodeNotFound, "removed*")
+	expect.Equal(t, "sites", sites, []string{site})
 }

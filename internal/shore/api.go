@@ -67,6 +67,7 @@ func (n *Node) startAPI(settings config.Twin) error {
 	n.api = api.New(api.Options{
 		Backend:         n,
 		AwaitsTokens:    n.awaitsTokens,
+		MayBeOutdated:   n.mayBeOutdated,
 		Rollouts:        rolloutService{n},
 		Credential:      n.credential,
 		OIDC:            settings.OIDC,

@@ -54,6 +54,8 @@ type Node struct {
 	alertMetrics   *alertmanager.Metrics
 	follower       *config.Follower[config.Twin, *config.Twin]
 	startGate      startGate
+	// newestRevision is the highest that can be in force on any twin.
+	newestRevision atomic.Uint64
 	installed      installedRevision
 	controller     controller
 	load           loadMonitor

@@ -256,3 +256,28 @@ func TestRandomFaultsWithFastForward(t *testing.T) {
 		})
 	}
 }
+
+func TestQuickRestartBesideAStoppedTwinWaitsForNoStateThatNobodyCanVerify(t *testing.T) {
+	for seed := range uint64(12) {
+		s, _ := startWithAbsentTwin(t, seed, 1)
+		restarted := s.hosts[(seed+1+seed/3%2)%3]
+		// The survivor then applies entries that the other never verifies.
+		restarted.jobLatencies = map[core.JobKind]time.Duration{core.JobApply: 150 * time.Millisecond}
+		s.run(time.Second)
+		s.kill(restarted)
+		restarted.jobLatencies = nil
+		s.start(restarted)
+		if !s.servesWithin(restarted, 2*time.Second) {
+			t.Errorf("seed %d: %s has not served within 2 s", seed, restarted.name)
+		}
+	}
+}
+
+func TestOnlyATwinWithoutAMajorityIsCutOff(t *testing.T) {
+	s, absent := startWithAbsentTwin(t, 0, 1)
+	expect.Equal(t, "cut off beside one peer", s.hosts[1].driver.IsCutOff(), false)
+	s.setIsolated(absent, true)
+	s.start(absent)
+	s.run(3 * time.Second)
+	expect.Equal(t, "cut off alone", absent.driver.IsCutOff(), true)
+}

@@ -91,7 +91,11 @@ func (s *Server) authenticate(authorization string) (principal *account.Principa
 	case current.sessions != nil && strings.HasPrefix(secret, account.SessionPrefix):
 		principal, err = current.sessions.Verify(secret)
 	default:
-		principal, err = current.findToken(hash)
+		if principal, err = current.findToken(hash); err != nil {
+			if err := s.checkRevision("the bearer token", hash); err != nil {
+				return nil, err
+			}
+		}
 	}
 	if err == nil {
 		err = principal.CheckExpiry()
@@ -100,6 +104,15 @@ func (s *Server) authenticate(authorization string) (principal *account.Principa
 		return principal, connect.NewError(connect.CodeUnauthenticated, err)
 	}
 	return principal, nil
+}
+
+// checkRevision precedes a refusal for what the node's revision lacks, which clients take as final.
+func (s *Server) checkRevision(subject, tokenHash string) error {
+	if s.mayBeOutdated == nil || !s.mayBeOutdated(tokenHash) {
+		return nil
+	}
+	return apierror.New(connect.CodeUnavailable,
+		"%s is not in this twin's revision, and the twin is cut off or lacks the newest one", subject)
 }
 
 // reauthenticate fails if the principal of an open stream is no longer accepted, or its sites have changed. It

@@ -193,6 +193,9 @@ func (r *relay[Request, Message]) serve(
 }
 
 func (r *relay[Request, Message]) sendRemoval(site string, send func(*Message) error) error {
+	if err := r.server.checkRevision("site "+site, ""); err != nil {
+		return err
+	}
 	return send(r.newMessage(&apiv1.Progress{Site: site, Unavailable: removalReason, Removed: true}))
 }
 

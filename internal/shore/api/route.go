@@ -70,8 +70,8 @@ func (s *Server) splitBySite(ctx context.Context, texts []string) ([]*selection.
 		}
 	}
 	if len(targets) == 0 {
-		return nil, apierror.New(connect.CodeNotFound, "no pattern selects site %.200q of the header %s",
-			strings.Join(c.sites, ","), publicapi.SiteHeader)
+		return nil, cmp.Or(s.checkRevision("the site", ""), apierror.New(connect.CodeNotFound,
+			"no pattern selects site %.200q of the header %s", strings.Join(c.sites, ","), publicapi.SiteHeader))
 	}
 	for index, t := range targets {
 		targets[index] = s.resolveLabels(t)
@@ -87,6 +87,9 @@ func (s *Server) splitBySite(ctx context.Context, texts []string) ([]*selection.
 // matchSites returns the sites within the caller's scope that match glob: at least one.
 func matchSites(c *caller, placements []Placement, glob pattern.Glob) ([]Placement, error) {
 	if glob.IsLiteral() && !c.mayAccess(string(glob)) {
+		if err := c.server.checkRevision("the access to the site", ""); err != nil {
+			return nil, err
+		}
 		return nil, c.newDenial("has no access to site %q", glob)
 	}
 	if glob.IsLiteral() {
@@ -99,7 +102,8 @@ func matchSites(c *caller, placements []Placement, glob pattern.Glob) ([]Placeme
 		}
 	}
 	if len(matches) == 0 {
-		return nil, apierror.New(connect.CodeNotFound, "no site matches %q; ListSites returns the sites", glob)
+		return nil, cmp.Or(c.server.checkRevision("the site", ""),
+			apierror.New(connect.CodeNotFound, "no site matches %q; ListSites returns the sites", glob))
 	}
 	return matches, nil
 }

@@ -69,6 +69,9 @@ type Options struct {
 	Labels        label.Index
 	// AwaitsTokens, if set, reports that the node is about to get newer tokens, and cannot judge the one with hash.
 	AwaitsTokens func(hash string) bool
+	// MayBeOutdated, if set, reports that a revision which the node lacks can have added a site, or the token with
+	// tokenHash, which can be empty.
+	MayBeOutdated func(tokenHash string) bool
 	// Rollouts, if set, is served too.
 	Rollouts twinsyncv1connect.RolloutServiceHandler
 	// Credential, if set, signs sessions, and makes what its authority has signed a token with the admin role.
@@ -92,6 +95,7 @@ type Server struct {
 	backend       Backend
 	toleratesStop func() bool
 	awaitsTokens  func(hash string) bool
+	mayBeOutdated func(tokenHash string) bool
 	credential    *pki.Credential
 	audit         *audit.Log
 	copyAuditLogs func(context.Context) []string
@@ -128,6 +132,7 @@ func New(options Options) *Server {
 		backend:        options.Backend,
 		toleratesStop:  options.ToleratesStop,
 		awaitsTokens:   options.AwaitsTokens,
+		mayBeOutdated:  options.MayBeOutdated,
 		credential:     options.Credential,
 		audit:          cmp.Or(options.Audit, audit.NewMemoryLog()),
 		copyAuditLogs:  options.CopyAuditLogs,

@@ -252,6 +252,13 @@ func (n *Node) GetNewestGeneration() uint64 {
 	return n.core.GetNewestGeneration()
 }
 
+// IsCutOff is core.Node.IsCutOff.
+func (n *Node) IsCutOff() bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.core.IsCutOff()
+}
+
 // GetServingTopology is GetTopology with the nodes that still serve a site that is moving away from them.
 func (n *Node) GetServingTopology() config.Topology {
 	n.mutex.Lock()

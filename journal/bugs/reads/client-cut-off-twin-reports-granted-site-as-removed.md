@@ -13,5 +13,5 @@ twins with 0.5.0 refuse the site anyway.
 
 **Test.** `TestStreamLeavesANodeThatAloneReportsARemovedSite`.
 
-**Cost.** A real removal makes each stream that has the site reconnect twice. If only a cut-off twin answers, or in Python, the site is
-still reported as gone, and returns with a snapshot.
+**Cost.** A real removal makes each stream that has the site reconnect twice. [A later fix](clients-outdated-twin-removes-site.md) covers Python, and
+the case that only a cut-off twin answers.

@@ -58,6 +58,20 @@ func (n *Node) GetNewestGeneration() uint64 {
 	return generation
 }
 
+// IsCutOff reports whether a revision can have been committed of which neither this node nor a peer that it hears knows.
+func (n *Node) IsCutOff() bool {
+	heardCount := 0
+	for _, node := range n.topology.Nodes {
+		report, isRecent := n.findNodeReport(node.Name, topology.CatalogName)
+		if report.has(flagReady) {
+			return false
+		} else if isRecent {
+			heardCount++
+		}
+	}
+	return 2*heardCount <= len(n.topology.Nodes)
+}
+
 // hasNewerTopology reports whether p has a newer plan or a newer placement than this node.
 func (n *Node) hasNewerTopology(p *peer) bool {
 	return p.generation > n.topology.Generation || p.state.placementVersion > n.planned.Placement.Version

@@ -138,7 +138,7 @@ func (t *outgoingState) sendParts(maxBytes uint64) (byteCount uint64) {
 	}
 	if t.acknowledgedBytes == t.totalBytes {
 		t.phase = stateEnded
-	} else if r.node.uptime >= t.deadline {
+	} else if r.node.uptime >= t.deadline || !isVerified && !t.hasVerifier() {
 		t.refuse()
 	}
 	for isVerified && len(t.parts) > 0 && byteCount < maxBytes {
@@ -148,6 +148,15 @@ func (t *outgoingState) sendParts(maxBytes uint64) (byteCount uint64) {
 		t.sentBytes, byteCount = t.sentBytes+uint64(len(part.data)), byteCount+uint64(len(part.data))
 	}
 	return byteCount
+}
+
+// hasVerifier reports whether a third replica is ready. The requester applies and verifies nothing while it waits.
+func (t *outgoingState) hasVerifier() bool {
+	r := t.replica
+	return slices.ContainsFunc(r.node.peers, func(p *peer) bool {
+		report, _ := r.getRecentReport(p)
+		return p != t.peer && report.has(flagReady) && report.lineage == r.log.Lineage
+	})
 }
 
 // startEncoding captures the state between two apply jobs, and encodes it in the background.
