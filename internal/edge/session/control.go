@@ -1,6 +1,7 @@
 package session
 
 import (
+	"bytes"
 	"math"
 	"slices"
 	"time"
@@ -219,6 +220,9 @@ func (s *Sender) updateOverrides(now time.Duration) {
 	for priority, list := range overrides {
 		list = sortOverrides(list)
 		if l := &s.lanes[priority]; !equalOverrides(list, l.overrides) {
+			if !bytes.Equal(codec.NewGuardSet(list), codec.NewGuardSet(l.overrides)) {
+				l.guardVersion++
+			}
 			l.overrides = list
 		}
 	}

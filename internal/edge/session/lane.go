@@ -27,6 +27,9 @@ type lane struct {
 	topLevel   uint8
 	allocation lan.Allocation
 	overrides  []schema.Override
+	// guardVersion counts the changes of the guards in overrides. savedGuardVersion is that of the last saved live
+	// frame.
+	guardVersion, savedGuardVersion uint32
 	// inFlight holds the rows of buffer and of the unsaved live and backfill frames.
 	inFlight rangeset.Set
 
@@ -197,6 +200,7 @@ func (s *Sender) sendLiveFrame(now time.Duration, l *lane, step lan.Step, rowCou
 			header.TimestampScope, header.BootCount = l.earlier.scope, l.earlier.runNumber
 		}
 		l.live = s.openSegment(lan.Class(l.priority), header, l.Channels)
+		l.live.namesGuards = l.live.namesGuards && !l.spellsOneWayGuards()
 		l.hasOpenedSegment = true
 		s.counters.KeyframeCount++
 	}
@@ -240,6 +244,7 @@ func (s *Sender) sendLiveFrame(now time.Duration, l *lane, step lan.Step, rowCou
 		l.sentEnd = max(l.sentEnd, l.earlier.end)
 	}
 	frame.rows, frame.sentEnd, frame.IsOneWay = rows.spoolRows, l.sentEnd, l.isOneWay
+	frame.guardVersion = l.guardVersion
 	frame.isNominal = step.Level == 0 && !step.Decimated && rows.isComplete && rows.skip == schema.SkipNone
 	s.hasSentLiveFrame[l.priority], frame.isPreparation = true, !l.hasSentRow
 	s.sendFrame(now, l.live, frame)

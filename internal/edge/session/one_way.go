@@ -43,3 +43,10 @@ func (s *Sender) canResumeOneWay(l *lane) (hasSample bool) {
 	return hasSample && s.timeline.isCurrent() && s.control.isAccepted() && s.control.isListAccepted() &&
 		!l.allocation.Shed && l.earlier.end == 0
 }
+
+// spellsOneWayGuards reports whether the one-way frame that starts l.live must not name its guards by their hash. Shore
+// keeps the guards of a saved frame, and can have replaced later ones. Every second frame still names those, because
+// one that spells them out can exceed a packet.
+func (l *lane) spellsOneWayGuards() bool {
+	return l.isOneWay && l.savedGuardVersion != l.guardVersion && l.live.number%2 == 0
+}

@@ -36,8 +36,9 @@ type unsavedFrame struct {
 	hasFirstSample bool
 	// isPreparation means that it precedes the first row of its live segment.
 	isPreparation bool
-	// sentEnd is the lane's sentEnd after a live frame.
-	sentEnd uint64
+	// sentEnd and guardVersion are those of the lane after a live frame.
+	sentEnd      uint64
+	guardVersion uint32
 }
 
 // segment is the sending end of a chain of frames.
@@ -146,7 +147,7 @@ func (s *Sender) confirmFrames(l *lane, g *segment, nextSequence uint64) {
 	g.encoder.ConfirmFrames(nextSequence)
 	g.releaseFrames(nextSequence, func(frame *unsavedFrame) {
 		l.inFlight.Remove(frame.rows)
-		l.savedEnd = max(l.savedEnd, frame.sentEnd)
+		l.savedEnd, l.savedGuardVersion = max(l.savedEnd, frame.sentEnd), max(l.savedGuardVersion, frame.guardVersion)
 		if g.header.Backfill {
 			l.backfilledEnd = frame.rows.End
 		}
