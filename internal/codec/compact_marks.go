@@ -19,15 +19,10 @@ const (
 	distantClass
 )
 
-const (
-	// holdingTimeoutMs is how long after its last held sample an encoder reports a channel as holding.
-	holdingTimeoutMs = 600_000
-	// maxHeldCount is the memory of a channel's flags, in samples. Their probability follows the weather.
-	maxHeldCount = 255
-)
+// maxHeldCount is the memory of a channel's flags, in samples. Their probability follows the weather.
+const maxHeldCount = 255
 
-// compactMarks predicts a held flag from the distance class, and has no flag that changes from one widened frame to the
-// next but that of the newest sample. journal/decisions/compact-marks.md has the measurements.
+// compactMarks predicts a held flag from the distance class. journal/decisions/compact-marks.md has the measurements.
 type compactMarks struct {
 	channels []compactChannel
 	// isHolding is indexed by the channel's previous flag.
@@ -40,9 +35,6 @@ type compactMarks struct {
 type compactChannel struct {
 	// isHolding means that a coarse frame flags all numbers but the newest. wasHeld is the last exact flag.
 	isHolding, wasHeld bool
-	// heldMs is the last time in the last frame with a held sample. Only an encoder uses it, and it is no part of the
-	// state.
-	heldMs int64
 }
 
 // startCompact replaces the probabilities of the held flags with their priors.
@@ -76,16 +68,10 @@ func classifyDistance(previous, value schema.Value, bound float64) int {
 	return nearClass + numeric.ToInt(distance > 0.6) + numeric.ToInt(distance > 1.3) + numeric.ToInt(distance > 2)
 }
 
-// codeHolding precedes the flags of a column whose last number is at lastMs, and returns whether it is holding.
-func (k *compactMarks) codeHolding(c *entropy.Coder, column int, lastMs int64, hasHeld, isCoarse bool) bool {
+// codeHolding codes whether a coarse column has a held sample in the frame. It precedes the column's other flags.
+func (k *compactMarks) codeHolding(c *entropy.Coder, column int, hasHeld bool) bool {
 	channel := &k.channels[column]
-	if hasHeld {
-		channel.heldMs = lastMs
-	}
-	if isCoarse {
-		channel.isHolding = c.CodeFlag(&k.isHolding[numeric.ToInt(channel.isHolding)],
-			hasHeld || channel.isHolding && uint64(lastMs-channel.heldMs) < holdingTimeoutMs)
-	}
+	channel.isHolding = c.CodeFlag(&k.isHolding[numeric.ToInt(channel.isHolding)], hasHeld)
 	return channel.isHolding
 }
 

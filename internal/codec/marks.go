@@ -109,8 +109,8 @@ func (l *lane) codeMarks(table *scan.Table) {
 			_, hasOverride := field.FindOverride(p.Overrides, column)
 			isCoarse = !hasOverride
 		}
-		if m.compact != nil && lastCell >= 0 {
-			hasHeld = m.compact.codeHolding(c, column, table.SampleTimes[lastCell], hasHeld, isCoarse)
+		if isCoarse && m.compact != nil {
+			hasHeld = m.compact.codeHolding(c, column, hasHeld)
 		} else if isCoarse {
 			hasHeld = c.CodeFlag(&channel.hasHeld[numeric.ToInt(channel.history != 0)], hasHeld)
 		}
