@@ -281,6 +281,7 @@ func (c *Core) Tick(now time.Duration) {
 	}
 	if now-c.allocationTime >= allocationInterval && c.isLinkUp {
 		c.allocationTime = now
+		c.abandonLateFrames(now)
 		c.reallocate(now)
 		c.grantBackfill(now)
 	}

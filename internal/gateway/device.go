@@ -135,7 +135,7 @@ func (d *device) handleFrame(now time.Duration, frame *lan.Frame) error {
 	}
 	switch {
 	case frame.Class < schema.PriorityCount:
-		d.lanes[frame.Class].handle = item.flow.GetHandle()
+		d.lanes[frame.Class].flow, d.lanes[frame.Class].handle = item.flow, item.flow.GetHandle()
 		d.lanes[frame.Class].handleFrame(now, len(frame.Payload))
 		if frame.Class == lan.ClassHigh {
 			d.core.burst.recordFrame(now)
@@ -189,6 +189,10 @@ func (d *device) closeSegments() {
 // HandleRejection implements send.FlowHandler. The flow discards frames until the device closes it.
 func (d *device) HandleRejection(flow *send.Flow) {
 	d.sharingStartTime = d.heardTime + sharingBackoff
+	d.sendRejection(flow)
+}
+
+func (d *device) sendRejection(flow *send.Flow) {
 	for _, item := range d.segments {
 		if item.flow == flow {
 			d.send(&lan.Reject{Segment: item.number})

@@ -34,7 +34,8 @@ type lane struct {
 	channelCount float64
 	// serial is the order of creation.
 	serial uint64
-	// handle is that of the flow with its last frame.
+	// flow has its last frame, and is nil before the first. handle is that of flow.
+	flow   *send.Flow
 	handle uint16
 
 	state laneState

@@ -39,3 +39,43 @@ func runLargeDecimatedLane(t *testing.T, conditions linkemu.Conditions, seed uin
 	s.expectNominal()
 	expect.Equal(t, "decimations of High in a minute of constant demand", startCount, 0)
 }
+
+// The device writes 300 kB at once, which the link would carry in 40 s.
+func TestImportOfOneDeviceKeepsTheOthersFresh(t *testing.T) {
+	t.Parallel()
+	for imported := range schema.Priority(schema.PriorityCount) {
+		s := newTestSite(t, linkemu.Conditions{RateKbps: 64, DelayMs: 300}, 1, 10)
+		s.devices[0].lanes[imported].addedSize = 300_000
+		s.devices[0].writeRow(s.now, s.sampleBits)
+		s.devices[0].lanes[imported].addedSize = 0
+		// A request precedes the report of the import.
+		s.devices[0].sendFrame(s.now, int(imported))
+		for range 400 {
+			s.run(testRowPeriod)
+			for priority, limit := range schema.DefaultLagLimits() {
+				if lag := s.now - s.devices[1].lanes[priority].shoreTime; lag > limit {
+					t.Fatalf("an import of %v delays lane %d by %v, expected at most %v", imported, priority, lag, limit)
+				}
+			}
+		}
+		s.expectNominal()
+	}
+}
+
+func TestLaneThatExceedsTheLinkIsShedAlone(t *testing.T) {
+	t.Parallel()
+	for large := range schema.Priority(schema.PriorityCount) {
+		s := newTestSite(t, linkemu.Conditions{RateKbps: 64, DelayMs: 300}, 1, 10)
+		s.devices[0].lanes[large].addedSize = 100_000
+		s.run(30 * time.Second)
+		s.resetMeasurements()
+		s.run(30 * time.Second)
+		var expected [schema.PriorityCount]int
+		expected[large] = 1
+		_, shed := s.countDegraded()
+		expect.Equal(t, "shed lanes", shed, expected)
+		for priority, limit := range schema.DefaultLagLimits() {
+			s.expectLag(schema.Priority(priority), 1, limit)
+		}
+	}
+}

@@ -68,8 +68,13 @@ func (r *requester) requestFrames(
 		if next == nil {
 			break
 		}
-		// A late lane's frame is longer by its lateness, or it would be stale on arrival.
 		schedule := &schedules[next.priority]
+		if next.priority == schema.High && schedule.SharesChecksum && next.flow != nil && next.flow.HasUnsentMessage() {
+			// A second queued frame could share no checksum. The allocator does not plan for that overhead, which can
+			// be several times a small frame, and would keep the queue full.
+			break
+		}
+		// A late lane's frame is longer by its lateness, or it would be stale on arrival.
 		span := schedule.Span + max(now-next.SentTime-schedule.MaxInterval, 0)
 		if hasRequested && next.priority != schema.High &&
 			next.predictSize(now, span) > r.rate*largeFrameTime.Seconds() {

@@ -7,6 +7,7 @@ import (
 	"twinsync.example/twinsync/internal/gateway/allocator"
 	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 func TestP2LateTicksDoNotStarveTheLanes(t *testing.T) {
@@ -17,6 +18,25 @@ func TestP2LateTicksDoNotStarveTheLanes(t *testing.T) {
 	s.run(time.Minute)
 	s.expectLag(schema.High, 1, 2*time.Second)
 	s.expectLag(schema.Low, 1, 10*time.Second)
+}
+
+// A frame of High has about 1 byte, and 5 more if it shares no checksum.
+func TestP2SmallFramesStayFreshInADeepFade(t *testing.T) {
+	t.Parallel()
+	for _, rateKbps := range []float64{18, 22, 26} {
+		s := newEmptyTestSite(t, linkemu.Conditions{RateKbps: 100, DelayMs: 300}, 1)
+		s.sampleBits = 0.05
+		s.addGateway(schema.DefaultLagLimits(), 90)
+		s.run(15 * time.Second)
+		s.setLink(func(conditions *linkemu.Conditions) { conditions.RateKbps = rateKbps })
+		s.run(30 * time.Second)
+		s.resetMeasurements()
+		s.run(30 * time.Second)
+		s.expectLag(schema.High, 1, 2*time.Second)
+		s.expectLag(schema.Normal, 1, 10*time.Second)
+		_, shed := s.countDegraded()
+		expect.Equal(t, "shed lanes", shed, [schema.PriorityCount]int{})
+	}
 }
 
 func TestLanesWithEqualDeadlinesAlternateBetweenPriorities(t *testing.T) {

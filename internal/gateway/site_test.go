@@ -86,6 +86,8 @@ func (o testOutput) SendDevice(id ConnectionID, data []byte) {
 			}
 		}
 		d.handleHeartbeat(message)
+	case *lan.Reject:
+		d.lanes[(message.Segment-1)%schema.PriorityCount].isRejected = true
 	case *lan.Refuse:
 		d.refusal = message.Reason
 	}

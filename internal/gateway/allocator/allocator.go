@@ -32,6 +32,8 @@ type Lane struct {
 	AllowsDecimation bool
 	// IsTrainingSource keeps a lane of Normal or Low at its nominal bounds while widening the others is enough.
 	IsTrainingSource bool
+	// IsOversized sheds the lane, whose frames were too large for the link. Allocate clears it.
+	IsOversized bool
 	// SharedSize is the bytes that the link saves of each frame, from MinSharingInterval on.
 	SharedSize float64
 	// Rank, from 0 to below 1, is the lane's place in each stage of Input.ShoreLoad. It must be spread evenly over the
@@ -159,6 +161,7 @@ func (a *Allocator) GetInitialResult() Result { return a.Allocate(0, &Input{Rate
 func (a *Allocator) Allocate(now time.Duration, input *Input) Result {
 	p := newPlan(now, a, input)
 	p.followShoreLoad()
+	p.shedOversizedLanes()
 	p.adoptSteps()
 	p.narrowTrainingSources()
 	if p.degrade() {

@@ -97,6 +97,18 @@ func (p *plan) isOverdue(last schema.Priority) bool {
 	return false
 }
 
+// shedOversizedLanes needs no trigger, because the frames that would have made a lane overdue have been abandoned.
+func (p *plan) shedOversizedLanes() {
+	for priority := range schema.Priority(schema.PriorityCount) {
+		for _, lane := range p.input.Lanes[priority] {
+			if step := lane.Step; lane.IsOversized {
+				step.Shed, lane.IsOversized = true, false
+				p.applyChange(priority, change{lane: lane, step: step}, p.getShortageReason())
+			}
+		}
+	}
+}
+
 // narrowTrainingSources restores the lanes that were widened before they became training sources.
 func (p *plan) narrowTrainingSources() {
 	if p.hasReached(widenSources) {

@@ -113,6 +113,9 @@ func (f *Flow) moveMessages(start int) {
 	}
 }
 
+// HasUnsentMessage reports whether a message of the flow waits for its first transmission.
+func (f *Flow) HasUnsentMessage() bool { return f.queuedCount > 0 && !f.isStopped }
+
 // GetHandle returns the number by which blocks name the flow. Consecutive handles take the fewest bits.
 func (f *Flow) GetHandle() uint16 { return f.handle }
 
@@ -121,6 +124,26 @@ func (f *Flow) GetNextSequence() uint64 { return f.firstSequence + f.writtenCoun
 
 // GetFirstUnsaved returns the end of the prefix that is committed and that the twin verified.
 func (f *Flow) GetFirstUnsaved() uint64 { return f.firstSequence + max(f.savedCount, 1) - 1 }
+
+// GetBacklog returns the bytes of the flow that wait for their first transmission, or whose block is lost.
+func (f *Flow) GetBacklog() int {
+	if f.isStopped {
+		return 0
+	}
+	size := f.unsavedBytes
+	for _, item := range f.unsaved {
+		if item.block.phase != phaseLost || item.block.isCommitted {
+			size -= item.size
+		}
+	}
+	return size
+}
+
+// Abandon has the effect of a rejection, without calling the FlowHandler.
+func (f *Flow) Abandon() {
+	f.stop()
+	f.queue.dropStoppedMessages()
+}
 
 // Close drops the flow's unsent payloads and stops the repair of the others.
 func (f *Flow) Close() {
