@@ -29,16 +29,28 @@ The two best options need more state and arithmetic on shore for 0.2 kbps.
 | Of that, the newest sample's flag alone | 1.03 |
 | The same by the distance, shared by the lane | 0.76 |
 
-The flag for "any is held" was nearly a fair coin: a frame of 35 samples has a held one about every second time. It told readers
-almost nothing, so a channel now counts as holding for 10 minutes after a held sample.
+The flag for "any is held" looked like a fair coin, so a channel at first counted as holding for 10 minutes after a held sample.
+[That was undone](#the-holding-timeout).
 
 ## What it gains and costs
 
 In the full run the flags fall from 14.4 to 5.0 kbps: 3.8 in `high`, and 1.2 in the others. At nominal bounds in fair weather they
 fall by only 6%, because there they are information: a quiet sensor repeats its reading at random.
 
-The price is more extra flags. While a holding channel is widened, all of its samples but each frame's newest read as `held` until backfill
-replaces them. The live value, and every sample of a channel with a guard or a lease, and so with an alarm rule, keep their exact flags.
+## The holding timeout
+
+Those figures are with the timeout. It [made a watch undetermined](../bugs/link/link-one-held-sample-flags-ten-minutes.md) in every frame: only 29% of the widened
+channels' frames in a storm have a held sample, so it more than tripled the extra flags. Each frame now has its own flag again.
+
+| Code of that flag; 40 turbines, seed 11 | Bits per flag |
+| --- | --- |
+| As built: shared by the lane, with the priors for the timeout | 0.74 |
+| The same with even priors | 0.66 |
+| One model per channel, as in 0.5.0 | 0.68 |
+| Shared, by the number of the channel's last four flags that were set | 0.61 |
+
+600 turbines have about 8,000 such flags a second at the peak, so by calculation they take 6 kbps. The best code would save 1 of them, and change the format of stored frames.
+A timeout that follows each channel's rate of held samples could keep part of the saving, but only by flagging measured samples that 0.5.0 does not.
 
 ## Rejected
 

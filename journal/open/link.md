@@ -33,9 +33,7 @@ of delay and 1% loss. Lag is the worst of any `high` stream.
 
 | Test | Cause | Tried |
 | --- | --- | --- |
-| `TestWidenedFrameWithoutAHeldSampleHasNoExtraFlags` | [Compact marks](../decisions/compact-marks.md) flag a widened channel for 10 minutes, where 0.5.0 flags only a frame with a held sample. An independent, model-made test of the link found a watch with `require_measured` undetermined 59 and 76 times in 20 s. | Nothing. Only the encoder has the timeout, so it can follow the channel's own rate of held samples without a capability. Each change of the flag costs about 10 bits, and 205 kbps has no margin. |
-| `link-narrow-link-leaves-all-stale` | Unconfirmed: once `high` fills the link, its lag shortens its frame interval, and the frames' overhead keeps the link full. On 22 kbps the site is either all fresh or mostly stale, depending on an earlier dip. An independent, model-made test of the link found it, and 0.5.0 has it too. | Nothing. |
-| `TestCutToASmallBackupKeepsNormalAndLowFresh` | Frames that were encoded for the primary link precede all newer ones. `normal` and `low` lag by 31 s, against under 10 s on a site that stays on the backup. | Nothing. [New segments](../decisions/decimated-forecasts.md#what-is-left) would take about as many bytes. |
+| `TestCutToASmallBackupKeepsNormalAndLowFresh` | Frames that were encoded for the primary link precede all newer ones. `normal` and `low` lag by 28 s, against under 10 s on a site that stays on the backup. | [New segments](../decisions/late-frames.md#what-it-does-not-fix) gave 21.5 s. Their keyframes alone exceed what the link carries in time. |
 
 ## Checked by a run
 
