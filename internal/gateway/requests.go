@@ -69,7 +69,7 @@ func (r *requester) requestFrames(
 			break
 		}
 		schedule := &schedules[next.priority]
-		if next.priority == schema.High && schedule.SharesChecksum && next.flow != nil && next.flow.HasUnsentMessage() {
+		if next.priority == schema.High && schedule.SharesChecksum && next.flow != nil && next.flow.IsSharingBlocked() {
 			// A second queued frame could share no checksum. The allocator does not plan for that overhead, which can
 			// be several times a small frame, and would keep the queue full.
 			break

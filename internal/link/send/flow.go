@@ -113,9 +113,6 @@ func (f *Flow) moveMessages(start int) {
 	}
 }
 
-// HasUnsentMessage reports whether a message of the flow waits for its first transmission.
-func (f *Flow) HasUnsentMessage() bool { return f.queuedCount > 0 && !f.isStopped }
-
 // GetHandle returns the number by which blocks name the flow. Consecutive handles take the fewest bits.
 func (f *Flow) GetHandle() uint16 { return f.handle }
 

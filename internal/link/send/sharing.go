@@ -40,8 +40,13 @@ func (m *tableMeter) getChunkSize() float64 {
 // canShare reports whether the twin can be expected to decode the flow's next frame. Until a payload is saved, the
 // next can be one that another gateway has delivered. A queued predecessor could enter the same block, and one that
 // needed a repair can be late or about to be rejected.
-func (f *Flow) canShare() bool {
-	return f.savedCount > 1 && f.queuedCount == 0 && len(f.unsaved) < maxSharedUnsavedCount &&
+func (f *Flow) canShare() bool { return f.queuedCount == 0 && f.canShareOnceSent() }
+
+// IsSharingBlocked reports whether only a queued predecessor keeps the flow's next frame from sharing a checksum.
+func (f *Flow) IsSharingBlocked() bool { return f.queuedCount > 0 && !f.isStopped && f.canShareOnceSent() }
+
+func (f *Flow) canShareOnceSent() bool {
+	return f.savedCount > 1 && len(f.unsaved) < maxSharedUnsavedCount &&
 		!slices.ContainsFunc(f.unsaved, func(item sentChunk) bool { return item.block.hasFailed })
 }
 
