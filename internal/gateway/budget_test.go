@@ -1,11 +1,16 @@
 package gateway
 
 import (
+	"log/slog"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"twinsync.example/twinsync/internal/lab/linksim"
 	"twinsync.example/twinsync/internal/link/send"
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/ops/pki/pkitest"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -78,6 +83,52 @@ func TestHandshakesOfALongOutageLeaveNoPauseThatMissesAStart(t *testing.T) {
 			dialEnd = now + dialTimeout
 		} else if now-dialEnd > 3*time.Second {
 			t.Fatalf("no handshake has run for %v at %v", now-dialEnd, now)
+		}
+	}
+}
+
+func TestNewGatewayKeepsTheBudgetWithoutATotal(t *testing.T) {
+	t.Parallel()
+	const budget = 1_000_000
+	for _, usedBytes := range []uint64{0, 900_000, budget} {
+		dead := satellite
+		dead.DownlinkDown = true
+		s := newEmptyTestSite(t, dead, 1)
+		s.links = []send.LinkOptions{{Name: "satellite", RateKbps: 64, DailyBudget: budget}}
+		s.addGateway(schema.DefaultLagLimits(), 1)
+		sender := s.cores[0].sender
+		sender.AssumeUsage("satellite", protocol.LinkUsage{DayBytes: usedBytes}, 0)
+		expect.Equal(t, "permit", sender.TakeDialPermit(s.now, 0), usedBytes < budget)
+		s.run(time.Hour)
+		if spentBytes := sender.GetUsage("satellite").DayBytes - usedBytes; spentBytes > (budget-usedBytes)/2 {
+			t.Errorf("%d bytes follow %d, expected at most half of the rest of %d", spentBytes, usedBytes, budget)
+		}
+		sender.AssumeUsage("satellite", protocol.LinkUsage{DayBytes: usedBytes}, 24*time.Hour.Milliseconds())
+		s.run(TickInterval)
+		expect.Equal(t, "permit on the next day", sender.TakeDialPermit(s.now, 1), true)
+	}
+}
+
+func TestRestartedGatewayKnowsItsUsage(t *testing.T) {
+	t.Parallel()
+	options := Options{
+		Config: config.Gateway{
+			Credential: filepath.Join(t.TempDir(), "credential.pem"), Listen: "127.0.0.1:0",
+			Links: []config.Link{{Name: "lte", RateKbps: 64, MonthlyBudgetMB: 1}},
+		},
+		Credential: pkitest.NewIssuer(t).Issue(pki.RoleGateway, "fenmark", "gateway-1"),
+		Logger:     slog.New(slog.DiscardHandler),
+	}
+	month := time.Now().UTC().Month()
+	for _, expectedBytes := range []uint64{0, 5000, 10_000} {
+		gateway := expect.Must(Start(options))
+		gateway.mutex.Lock()
+		usage := gateway.core.sender.GetUsage("lte")
+		gateway.core.sender.ChargeBudget("lte", 5000)
+		gateway.mutex.Unlock()
+		expect.NoError(t, gateway.Close())
+		if time.Now().UTC().Month() == month {
+			expect.Equal(t, "bytes of the month", usage.MonthBytes, expectedBytes)
 		}
 	}
 }

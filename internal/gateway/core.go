@@ -1,5 +1,5 @@
 // Package gateway connects a site's devices to the link. It multiplexes their frames through one
-// send.Sender, and allocates the link's capacity among their lanes. It keeps no durable state.
+// send.Sender, and allocates the link's capacity among their lanes. It keeps no reading on disk.
 // Core holds the logic, without I/O or a clock; Gateway runs a Core on sockets.
 package gateway
 

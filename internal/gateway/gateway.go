@@ -51,6 +51,7 @@ type Gateway struct {
 	links       []config.Link
 	// linkCounters holds, by link name, the sockets' bytes since the last tick.
 	linkCounters map[string]*dtls.ByteCounters
+	usageFile    usageFile
 	// replicas is indexed like the Core's paths: one for each replica and link. A removed path leaves nil.
 	replicas []*replicaSession
 	// configured holds the replicas of the configuration, and placement shore's newest list, if any.
@@ -84,10 +85,14 @@ func Start(options Options) (*Gateway, error) {
 		GetWallMs: func() int64 { return time.Now().UnixMilli() },
 		Revisions: RevisionOptions{Verifier: options.Credential, Deliver: g.deliveries.Add},
 	}, (*socketOutput)(g))
+	if err := g.usageFile.load(options.Config.Credential); err != nil {
+		g.logger.Warn("the links' usage is unknown until shore answers", "error", err)
+	}
 	g.applySettings(options.Config)
 	g.startFollower(options.Config)
 	g.workers.Go(g.acceptDevices)
 	g.workers.Go(g.runTimer)
+	g.workers.Go(g.runUsageWriter)
 	for range writerCount {
 		g.workers.Go(g.runWriter)
 	}
@@ -104,6 +109,7 @@ func (g *Gateway) applySettings(settings config.Gateway) {
 	defer g.mutex.Unlock()
 	g.core.SetTuning(settings.LagLimits.Resolve(), settings.BatchRows, settings.BackfillSpeed)
 	g.setLinks(config.ResolveLinks(settings.LinkKbps, settings.Links))
+	g.assumeStoredUsage()
 	// Each twin without the site costs the link a handshake, so an unchanged list is not dialed again.
 	if !slices.Equal(g.configured, settings.Replicas) || !g.core.isLinkUp {
 		g.configured = settings.Replicas

@@ -128,6 +128,15 @@ func (s *replicaSession) needsDial() bool {
 		(s.connection == nil || s.isOutdated || s.gateway.core.IsReplicaSilent(clock.Now(), s.index))
 }
 
+// isDialObsolete is stricter than the absence of needsDial. A link that becomes idle waits longer for its next
+// handshake, but a replica would repeat its part of an abandoned one for 15 s.
+func (s *replicaSession) isDialObsolete() bool {
+	g := s.gateway
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.isIsolated || !s.isOutdated && !g.core.sender.IsPathSilent(clock.Now(), s.index)
+}
+
 // takeDialPermit reports whether a handshake may start now.
 func (s *replicaSession) takeDialPermit(ctx context.Context) bool {
 	s.gateway.mutex.Lock()
@@ -193,7 +202,7 @@ func (s *replicaSession) dial(ctx context.Context, ticks <-chan time.Time) {
 			select {
 			case <-dialContext.Done():
 			case <-ticks:
-				if !s.needsDial() || options.IsBackground && !g.isLinkUp() {
+				if s.isDialObsolete() || options.IsBackground && !g.isLinkUp() {
 					cancel()
 				}
 			}

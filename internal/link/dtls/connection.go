@@ -109,13 +109,14 @@ func Dial(
 		return nil, fmt.Errorf("dial replica %q: %w", replica.Name, err)
 	}
 	counting := newCountingSocket(socket, address, dialOptions.Counters)
-	defer counting.isEstablished.Store(true)
 	session, err := dtls.Client(counting, address, options...)
 	if err != nil {
 		_ = socket.Close()
 		return nil, fmt.Errorf("dial replica %q: %w", replica.Name, err)
 	}
-	return establish(ctx, session)
+	connection, err := establish(ctx, session)
+	counting.endHandshake(err == nil)
+	return connection, err
 }
 
 // establish runs the handshake, and closes session if it fails.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net"
 	"sync/atomic"
+	"time"
 )
 
 // ipv6ExtraSize is by how much the header of IPv6 exceeds that of IPv4.
@@ -22,7 +23,10 @@ type countingSocket struct {
 	net.PacketConn
 	counters        *ByteCounters
 	extraHeaderSize int64
-	isEstablished   atomic.Bool
+	// isEstablished means that the handshake has succeeded, and isAnswered that the replica has sent a part of it.
+	isEstablished, isAnswered atomic.Bool
+	// hasCloseRequest means that the session has called Close.
+	hasCloseRequest atomic.Bool
 }
 
 func newCountingSocket(socket net.PacketConn, peer *net.UDPAddr, counters *ByteCounters) *countingSocket {
@@ -52,7 +56,36 @@ func (s *countingSocket) WriteTo(datagram []byte, address net.Addr) (int, error)
 func (s *countingSocket) ReadFrom(buffer []byte) (int, net.Addr, error) {
 	size, address, err := s.PacketConn.ReadFrom(buffer)
 	if err == nil {
+		s.isAnswered.Store(true)
 		s.countDatagram(size)
 	}
 	return size, address, err
+}
+
+// Close leaves the socket of a running handshake to endHandshake.
+func (s *countingSocket) Close() error {
+	if s.hasCloseRequest.Store(true); !s.isEstablished.Load() {
+		return nil
+	}
+	return s.PacketConn.Close()
+}
+
+// endHandshake must follow the handshake, and the Close of a session whose handshake has failed.
+func (s *countingSocket) endHandshake(isEstablished bool) {
+	s.isEstablished.Store(isEstablished)
+	switch {
+	case !isEstablished && s.isAnswered.Load():
+		go s.countRetransmissions()
+	case !isEstablished || s.hasCloseRequest.Load():
+		_ = s.PacketConn.Close()
+	}
+}
+
+// countRetransmissions counts the flights that the replica repeats until its handshakeTimeout, and closes the socket.
+func (s *countingSocket) countRetransmissions() {
+	err := s.SetReadDeadline(time.Now().Add(handshakeTimeout + backgroundFlightInterval))
+	for buffer := make([]byte, readBufferSize); err == nil; {
+		_, _, err = s.ReadFrom(buffer)
+	}
+	_ = s.PacketConn.Close()
 }

@@ -50,3 +50,29 @@ func TestUnfinishedHandshakesDoNotExcludeAGateway(t *testing.T) {
 	established.Send(newPacket(t, "established"))
 	expectProposal(t, proposals, "north", "established")
 }
+
+func TestFlightsOfAnAbandonedHandshakeAreCounted(t *testing.T) {
+	issuer := pkitest.NewIssuer(t)
+	replica, _ := startListener(t, issuer.Issue(pki.RoleTwin, "", "twin-1"))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	// The second ClientHello arrives after the dial has ended.
+	dialEnd, datagramCount := make(chan struct{}), 0
+	replica.Address = startTap(t, replica.Address, func(datagram []byte) [][]byte {
+		if datagramCount++; datagramCount == 2 {
+			cancel()
+			<-dialEnd
+		}
+		return [][]byte{datagram}
+	})
+	var counters ByteCounters
+	_, err := Dial(ctx, replica, issuer.Issue(pki.RoleGateway, "north", "gateway-1"), DialOptions{Counters: &counters})
+	expect.Equal(t, "the dial has failed", err != nil, true)
+	countedBytes := counters.Overhead.Load()
+	close(dialEnd)
+	for deadline := time.Now().Add(handshakeTimeout); counters.Overhead.Load() == countedBytes; {
+		if time.Sleep(10 * time.Millisecond); time.Now().After(deadline) {
+			t.Fatal("no repeated flight was counted")
+		}
+	}
+}

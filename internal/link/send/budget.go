@@ -38,7 +38,8 @@ const (
 
 // usageMeter counts a link's bytes in both directions. Shore adds up the reports of all gateways, and returns the sum.
 type usageMeter struct {
-	// usage is the site's: the greatest total that shore has stated, and this gateway's bytes since.
+	// usage is the site's: the greatest total that shore has stated or AssumeUsage has given, and this gateway's bytes
+	// since.
 	usage protocol.LinkUsage
 	// isKnown means that shore has stated a total, or that it has none.
 	isKnown, isExhausted bool
@@ -48,6 +49,8 @@ type usageMeter struct {
 	blindBytes int64
 	// freeBlindTime is the age of the total at which they exceeded freeBlindShare, or 0.
 	freeBlindTime time.Duration
+	// startTime is that of the first Poll. The age of the total counts from it until there is one.
+	startTime time.Duration
 	// totalDeadline ends the wait for the first total. It is 0 until a handshake is due.
 	totalDeadline time.Duration
 	// intervalBytes have been added since measureTime. lastRate is that of the interval before, in bytes per second.
@@ -96,7 +99,11 @@ func (u *uplink) isRationed() bool { return u.meter.freeBlindTime > 0 }
 // hasRation reports whether the link may carry a probe or a handshake.
 func (u *uplink) hasRation(now time.Duration) bool {
 	return !u.isRationed() ||
-		u.hasBlindBytesLeft(freeBlindShare*(2-float64(u.meter.freeBlindTime)/float64(now-u.sender.usageTime)))
+		u.hasBlindBytesLeft(freeBlindShare*(2-float64(u.meter.freeBlindTime)/float64(u.getTotalAge(now))))
+}
+
+func (u *uplink) getTotalAge(now time.Duration) time.Duration {
+	return now - max(u.sender.usageTime, u.meter.startTime)
 }
 
 // mayProbe leaves the ration of a silent path to handshakes, which also reach a twin that has restarted.
@@ -118,20 +125,36 @@ func (s *Sender) updateUsage(now time.Duration, u *uplink) {
 	if clusterTime, _ := s.GetClusterTime(now); s.clusterClock.isMeasured {
 		m.usage = m.usage.MoveTo(clusterTime.Lower.Milliseconds())
 	}
+	m.startTime = cmp.Or(m.startTime, now)
 	switch {
-	case u.canSpend(now) || !m.isKnown:
+	case u.canSpend(now) && m.isKnown:
 		m.blindBytes, m.freeBlindTime = 0, 0
 	case u.hasBlindBytesLeft(freeBlindShare):
 		m.freeBlindTime = 0
 	case m.freeBlindTime == 0:
-		m.freeBlindTime = now - s.usageTime
+		m.freeBlindTime = u.getTotalAge(now)
 	}
 	wasExhausted := m.isExhausted
-	m.isExhausted = m.isKnown && slices.ContainsFunc(u.listBudgetPeriods(), func(period protocol.BudgetPeriod) bool {
-		return period.GetRemainingBytes() <= 0
-	})
+	m.isExhausted = u.isBudgetSpent()
 	if wasExhausted && !m.isExhausted {
 		u.condition, u.changeTime, u.failureTime = linkFailed, now, now
+	}
+}
+
+func (u *uplink) isBudgetSpent() bool {
+	return slices.ContainsFunc(u.listBudgetPeriods(), func(period protocol.BudgetPeriod) bool {
+		return period.GetRemainingBytes() <= 0
+	})
+}
+
+// GetUsage returns the site's bytes on the link with linkName, as far as this gateway knows them.
+func (s *Sender) GetUsage(linkName string) protocol.LinkUsage { return findLink(s.links, linkName).meter.usage }
+
+// AssumeUsage stands in for shore's total of a link until that arrives. usage is an earlier process's GetUsage, and
+// wallMs selects the periods.
+func (s *Sender) AssumeUsage(linkName string, usage protocol.LinkUsage, wallMs int64) {
+	if m := &findLink(s.links, linkName).meter; !m.isKnown {
+		m.usage = m.usage.MoveTo(wallMs).Merge(usage)
 	}
 }
 
@@ -156,9 +179,9 @@ func (s *Sender) mergeUsage(now time.Duration, list []link.BudgetUsage) {
 	for _, u := range s.links {
 		m := &u.meter
 		if !m.isKnown {
-			// The bytes so far were counted before the day was known.
+			// The bytes so far may have been counted for another day.
 			clusterTime, _ := s.GetClusterTime(now)
-			m.usage = protocol.LinkUsage{}.MoveTo(clusterTime.Lower.Milliseconds()).Add(m.sessionBytes)
+			m.usage = protocol.LinkUsage{}.MoveTo(clusterTime.Lower.Milliseconds()).Add(m.sessionBytes).Merge(m.usage)
 			m.isKnown = true
 		}
 		for _, item := range list {

@@ -107,6 +107,11 @@ func (s *Sender) NeedsRedial(now time.Duration, index int) bool {
 	return item.isSilent(now - redialDelay)
 }
 
+// IsPathSilent reports whether a path has no connection, or its acknowledgements have stopped.
+func (s *Sender) IsPathSilent(now time.Duration, index int) bool {
+	return !s.paths[index].isConnected || s.paths[index].isSilent(now)
+}
+
 // ChargeHandshakes takes size bytes, which handshakes have sent on a link, from its pacer. On a full link their queue
 // would otherwise look like a fade. The other gateway dials the same replicas, so they count twice.
 func (s *Sender) ChargeHandshakes(linkName string, size int) {

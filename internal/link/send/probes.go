@@ -174,7 +174,7 @@ func (s *Sender) TakeDialPermit(now time.Duration, index int) bool {
 	if !u.hasBudget() {
 		return true
 	}
-	if u.meter.isExhausted || !u.hasRation(now) || u.awaitsTotal(now) {
+	if u.isBudgetSpent() || !u.hasRation(now) || u.awaitsTotal(now) {
 		return false
 	}
 	if item.dialTime > 0 && item.progressTime < item.dialTime {

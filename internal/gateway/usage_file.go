@@ -1,0 +1,95 @@
+package gateway
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/base/atomicfile"
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/protocol"
+)
+
+const (
+	// usageExtension follows the credential's path in that of the usageFile.
+	usageExtension     = ".usage"
+	usageCheckInterval = time.Second
+	// The file is written once a link has spent 1/usageStepCount of a budget, which is half of its least reserve.
+	usageStepCount = 100
+)
+
+// usageFile keeps the bytes of the links with a budget, for a gateway that starts while shore cannot state them.
+type usageFile struct {
+	// path is empty if the gateway has no directory.
+	path string
+	// usages has the link names as its keys. The Gateway's lock guards it.
+	usages map[string]protocol.LinkUsage
+}
+
+func (f *usageFile) load(credentialPath string) error {
+	if credentialPath == "" {
+		return nil
+	}
+	f.path = credentialPath + usageExtension
+	text, err := os.ReadFile(f.path)
+	if err == nil {
+		err = json.Unmarshal(text, &f.usages)
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		f.usages = nil
+		return fmt.Errorf("read %s: %w", f.path, err)
+	}
+	return nil
+}
+
+// assumeStoredUsage also starts a new period by the wall clock, until shore states a total. The caller holds the lock.
+func (g *Gateway) assumeStoredUsage() {
+	for _, item := range g.links {
+		g.core.sender.AssumeUsage(item.Name, g.usageFile.usages[item.Name], time.Now().UnixMilli())
+	}
+}
+
+// takeUsage returns the file's next content, or nil if no write is due. With isFinal, any change makes one due.
+func (g *Gateway) takeUsage(isFinal bool) map[string]protocol.LinkUsage {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.assumeStoredUsage()
+	usages, isDue := map[string]protocol.LinkUsage{}, false
+	for _, item := range g.links {
+		usage, stored := g.core.sender.GetUsage(item.Name), g.usageFile.usages[item.Name]
+		isOutdated := func(period protocol.BudgetPeriod) bool {
+			return usage.Day != stored.Day || usage.MonthBytes > stored.MonthBytes+period.Budget/usageStepCount
+		}
+		periods := usage.ListBudgetPeriods(convertBudget(item.DailyBudgetMB), convertBudget(item.MonthlyBudgetMB))
+		if len(periods) > 0 {
+			usages[item.Name], isDue = usage, isDue || slices.ContainsFunc(periods, isOutdated)
+		}
+	}
+	if !isDue && (!isFinal || maps.Equal(usages, g.usageFile.usages)) {
+		return nil
+	}
+	g.usageFile.usages = usages
+	return usages
+}
+
+// runUsageWriter writes outside the lock, so that a slow disk delays no frame.
+func (g *Gateway) runUsageWriter() {
+	for isRunning := true; isRunning; {
+		isRunning = clock.Sleep(g.ctx, usageCheckInterval)
+		usages := g.takeUsage(!isRunning)
+		if usages == nil || g.usageFile.path == "" {
+			continue
+		}
+		text, err := json.Marshal(usages)
+		if err == nil {
+			err = atomicfile.Write(g.usageFile.path, text)
+		}
+		if err != nil {
+			g.logger.Warn("after a restart, the links' usage will be unknown until shore answers", "error", err)
+		}
+	}
+}
