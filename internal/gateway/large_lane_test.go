@@ -54,7 +54,7 @@ func TestImportOfOneDeviceKeepsTheOthersFresh(t *testing.T) {
 			s.run(testRowPeriod)
 			for priority, limit := range schema.DefaultLagLimits() {
 				if lag := s.now - s.devices[1].lanes[priority].shoreTime; lag > limit {
-					t.Fatalf("an import of %v delays lane %d by %v, expected at most %v", imported, priority, lag, limit)
+					t.Fatalf("an import of %v delays lane %d by %v, beyond %v", imported, priority, lag, limit)
 				}
 			}
 		}

@@ -40,7 +40,7 @@ func (c *Core) abandonLateFrames(now time.Duration) {
 	}
 }
 
-// getAvoidableBacklog returns the bytes of the lane's frames that wait for the link, or 0 if a keyframe may be as large.
+// getAvoidableBacklog returns the lane's bytes that wait for the link, or 0 if a keyframe may be as large.
 func (l *lane) getAvoidableBacklog() float64 {
 	if l.flow == nil {
 		return 0

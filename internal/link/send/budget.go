@@ -148,7 +148,9 @@ func (u *uplink) isBudgetSpent() bool {
 }
 
 // GetUsage returns the site's bytes on the link with linkName, as far as this gateway knows them.
-func (s *Sender) GetUsage(linkName string) protocol.LinkUsage { return findLink(s.links, linkName).meter.usage }
+func (s *Sender) GetUsage(linkName string) protocol.LinkUsage {
+	return findLink(s.links, linkName).meter.usage
+}
 
 // AssumeUsage stands in for shore's total of a link until that arrives. usage is an earlier process's GetUsage, and
 // wallMs selects the periods.

@@ -43,7 +43,9 @@ func (m *tableMeter) getChunkSize() float64 {
 func (f *Flow) canShare() bool { return f.queuedCount == 0 && f.canShareOnceSent() }
 
 // IsSharingBlocked reports whether only a queued predecessor keeps the flow's next frame from sharing a checksum.
-func (f *Flow) IsSharingBlocked() bool { return f.queuedCount > 0 && !f.isStopped && f.canShareOnceSent() }
+func (f *Flow) IsSharingBlocked() bool {
+	return f.queuedCount > 0 && !f.isStopped && f.canShareOnceSent()
+}
 
 func (f *Flow) canShareOnceSent() bool {
 	return f.savedCount > 1 && len(f.unsaved) < maxSharedUnsavedCount &&
