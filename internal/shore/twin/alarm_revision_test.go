@@ -158,3 +158,29 @@ func TestDeployedWildcardThatMatchesOnlyExpressionRulesKeepsItsAlarm(t *testing.
 	f.commitConfig(config)
 	expect.Equal(t, "the number of alarms after an edit of the threshold", countAlarms(), 1)
 }
+
+func TestDeployedWildcardSelectsExpressionRulesOfLaterDevicesUntilItHasAnotherStream(t *testing.T) {
+	config := newExpressionConfig(1, "oil > 1")
+	config.Rules = append(config.Rules, alarmrule.Rule{Name: "cold", Condition: "h* < 1"})
+	for _, startsEmpty := range []bool{false, true} {
+		f := newFixture(t, Options{})
+		if !startsEmpty {
+			f.commitConfig(config)
+		}
+		f.applyInput(Input{Capabilities: capability.AlarmEpisodes})
+		f.commitConfig(config)
+		listStreams := func() (streams []string) {
+			f.restoreSnapshot(f.takeSnapshot())
+			for a := range f.site.GetAlarms().IterateAlarms(alarm.SelectAll(), true) {
+				if a.Rule == "cold" {
+					streams = append(streams, a.Device+"/"+a.Channel)
+				}
+			}
+			return streams
+		}
+		f.addDevice("a", oilChannel, newExpressionChannel("oil > 1"))
+		expect.Equal(t, "streams", listStreams(), []string{"a/hot"})
+		f.addDevice("b", oilChannel, schema.Channel{Name: "humidity"}, newExpressionChannel("oil > 1"))
+		expect.Equal(t, "streams beside an ordinary channel", listStreams(), []string{"b/humidity"})
+	}
+}

@@ -14,4 +14,4 @@ Deciding it per site at each registration would rebind all devices whenever one 
 **Test:** `TestDeployedWildcardThatMatchesOnlyExpressionRulesKeepsItsAlarm`.
 
 **Cost:** One flag per rule in the alarm state of version 7. A site that starts empty under a plan of 0.5.0 has no device at the activation, so
-its rules get no mark. The new `apply` refuses such a rule.
+its rules got no mark, until [a later fix](operator-activation-disables-wildcard-rule.md). The new `apply` refuses such a rule.

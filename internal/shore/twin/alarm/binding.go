@@ -25,7 +25,10 @@ type binding struct {
 // BindDevices applies the rules to devices that are new or have a new channel list. A nil Schema removes
 // the device. A point keeps its state while its rule's name stays, and the rule can compare the channel's samples.
 func (e *Engine) BindDevices(host Host, infos []DeviceInfo, nowMs int64) {
-	e.bindRules(host, infos, nowMs, 0, false)
+	isChanged := e.updateRuleChannelPolicies(infos)
+	if e.bindRules(host, infos, nowMs, 0, false); isChanged {
+		e.bindRules(host, host.ListDevices(), nowMs, 0, false)
+	}
 }
 
 // bindRules is BindDevices or, if isEdit, follows a change of the rules, which covers the readings after editMs.

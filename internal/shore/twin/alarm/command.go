@@ -138,6 +138,7 @@ func (e *Engine) changeRules(host Host, change *ruleChange, nowMs int64) (stream
 	}
 	e.recordRuleChanges(byName, change.Author, nowMs)
 	e.setRules(byName)
+	e.updateRuleChannelPolicies(devices)
 	e.lagLimits, e.hasPlan = change.lagLimits, e.hasPlan || change.isPlan
 	e.bindRules(host, devices, nowMs, change.editMs, true)
 	if e.link.status.IsActive && e.HasVersion(episodesVersion) &&
@@ -192,6 +193,9 @@ func (e *Engine) buildRule(definition *alarmrule.Compiled, isPlanned bool, chang
 	r := &rule{Compiled: definition, isPlanned: isPlanned, createdMs: change.editMs}
 	switch old := e.rules.byName[r.Name]; {
 	case old == nil:
+		if isPlanned && !e.hasPlan && e.HasVersion(episodesVersion) {
+			r.ruleChannelPolicy = selectUntilOtherStream
+		}
 	case old.Rule == r.Rule && old.isPlanned == isPlanned:
 		return old
 	case change.dropsUnits:

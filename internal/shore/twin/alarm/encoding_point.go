@@ -79,7 +79,7 @@ func (c *coder) codeHistory(r *rule) {
 	}
 	if c.codeDescriptions(&r.formerDescriptions); c.version >= episodesVersion {
 		codeOptional(c, &r.overridden, c.codeOverriddenRule)
-		c.codeBools(&r.selectsRuleChannels)
+		codeEnum(c, &r.ruleChannelPolicy, selectUntilOtherStream)
 	}
 }
 

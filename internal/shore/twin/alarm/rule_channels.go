@@ -17,6 +17,17 @@ const maxFormerRuleChannelCount = 1024
 // ruleChannel identifies the channel of an expression rule.
 type ruleChannel struct{ name, expression string }
 
+// ruleChannelPolicy says what a rule's wildcard makes of the channels of expression rules. Release 0.5.0 selects them,
+// and a rule of it that has no other stream is meant for them.
+type ruleChannelPolicy uint8
+
+const (
+	skipRuleChannels ruleChannelPolicy = iota
+	selectRuleChannels
+	// selectUntilOtherStream is for a rule that can be from that release, and whose devices can still be unknown.
+	selectUntilOtherStream
+)
+
 // setRules replaces the rules by byName.
 func (e *Engine) setRules(byName map[string]*rule) {
 	for _, name := range slices.Sorted(maps.Keys(e.rules.byName)) {
@@ -63,22 +74,40 @@ func (e *Engine) newRuleSet(byName map[string]*rule) ruleSet {
 
 // hidesChannel reports whether r skips channel, even if its pattern matches.
 func (s *ruleSet) hidesChannel(r *rule, channel *schema.Channel) bool {
-	return channel.IsComputed() && !r.Set.Pattern.Channel.IsLiteral() && !r.selectsRuleChannels &&
-		s.ruleChannels[ruleChannel{channel.Name, channel.Expression}]
+	return r.ruleChannelPolicy == skipRuleChannels && !r.Set.Pattern.Channel.IsLiteral() && s.isRuleChannel(channel)
 }
 
-// hideRuleChannels makes wildcards skip the channels of expression rules from now on. It exempts each rule that would
-// then have no stream on devices, because those channels are what its author has meant.
+func (s *ruleSet) isRuleChannel(channel *schema.Channel) bool {
+	return channel.IsComputed() && s.ruleChannels[ruleChannel{channel.Name, channel.Expression}]
+}
+
+// hideRuleChannels makes wildcards skip the channels of expression rules from now on, unless they have no other stream.
 func (e *Engine) hideRuleChannels(devices []DeviceInfo) {
-	next, hasOtherStream := e.newRuleSet(e.rules.byName), map[*rule]bool{}
+	for _, r := range e.rules.byName {
+		r.ruleChannelPolicy = selectUntilOtherStream
+	}
+	e.rules = e.newRuleSet(e.rules.byName)
+	e.updateRuleChannelPolicies(devices)
 	for _, info := range devices {
 		for _, m := range e.rules.listMatches(info.Name, info.Schema) {
-			hasOtherStream[m.rule] = hasOtherStream[m.rule] ||
-				!next.hidesChannel(m.rule, &info.Schema.Channels[m.channel])
+			if m.rule.ruleChannelPolicy == selectUntilOtherStream {
+				m.rule.ruleChannelPolicy = selectRuleChannels
+			}
 		}
 	}
-	for r, hasOther := range hasOtherStream {
-		r.selectsRuleChannels = !hasOther
+}
+
+// updateRuleChannelPolicies ends selectUntilOtherStream for each rule that has another stream on devices. It reports
+// whether that can have taken a stream from any other device.
+func (e *Engine) updateRuleChannelPolicies(devices []DeviceInfo) (isChanged bool) {
+	for _, info := range devices {
+		for _, m := range e.rules.listMatches(info.Name, info.Schema) {
+			if m.rule.ruleChannelPolicy == selectUntilOtherStream &&
+				!e.rules.isRuleChannel(&info.Schema.Channels[m.channel]) {
+				m.rule.ruleChannelPolicy, e.rules.lastSchema = skipRuleChannels, nil
+				isChanged = isChanged || len(e.rules.ruleChannels) > 0 && !m.rule.Set.Pattern.Channel.IsLiteral()
+			}
+		}
 	}
-	e.rules = next
+	return isChanged
 }

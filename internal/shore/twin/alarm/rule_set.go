@@ -23,9 +23,8 @@ type rule struct {
 	// formerDescriptions holds those of the present revision, the oldest first. It is immutable.
 	formerDescriptions []datedDescription
 	// overridden is nil unless the rule is planned, and has replaced one of a Command.
-	overridden *overriddenRule
-	// selectsRuleChannels means that its wildcard matched only channels of expression rules at Engine.ActivateEpisodes.
-	selectsRuleChannels bool
+	overridden        *overriddenRule
+	ruleChannelPolicy ruleChannelPolicy
 }
 
 // overriddenRule is a rule of a Command, which returns when the plan drops its name.
@@ -62,7 +61,7 @@ func (r *rule) canCompare(a, b *schema.Channel) bool {
 func (r *rule) inherit(old *rule) {
 	r.createdMs = old.createdMs
 	if r.Set.Pattern == old.Set.Pattern {
-		r.firstUnit, r.selectsRuleChannels = cmp.Or(old.Set.Unit, old.firstUnit), old.selectsRuleChannels
+		r.firstUnit, r.ruleChannelPolicy = cmp.Or(old.Set.Unit, old.firstUnit), old.ruleChannelPolicy
 	}
 }
 
