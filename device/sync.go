@@ -72,11 +72,6 @@ func (d *Device) Sync() error {
 	return errors.Join(err, d.spool.CheckPendingRowsWritten())
 }
 
-// DeferSync has no effect.
-//
-// Deprecated: It shortened a Close that an Open followed. Reconfigure needs neither.
-func (d *Device) DeferSync() (cancel func()) { return func() {} }
-
 func (d *Device) syncSpool() error {
 	d.syncMutex.Lock()
 	defer d.syncMutex.Unlock()
