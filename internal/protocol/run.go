@@ -32,7 +32,7 @@ type RunEnd uint8
 const (
 	// RunClosed means that the parent wrote no row from Run.FirstIndex on.
 	RunClosed RunEnd = iota
-	// RunInterrupted means that it can have, because the spool was not closed.
+	// RunInterrupted means that it can have, because the spool was not closed or can have been rolled back since.
 	RunInterrupted
 	// RunTruncated is RunInterrupted by a power loss, while the parent was sending rows to an earlier epoch.
 	RunTruncated

@@ -141,7 +141,7 @@ func TestBackfillFrameStatesALossThatShoreHasNotSaved(t *testing.T) {
 		if data := make([]byte, size); strings.HasSuffix(name, ".spool") {
 			expect.Must(directory.ReadAt(name, data, 0))
 			data[bytes.Index(data, wire.AppendUint64(nil, uint64(h.readings[len(h.readings)-60].value)))] ^= 1
-			h.check(directory.Overwrite(name, data, true))
+			h.check(directory.Overwrite(name, data, 0, true))
 		}
 	}
 	lostMs := h.readings[len(h.readings)-60].timeMs

@@ -23,11 +23,11 @@ func (d *countingDirectory) ReadAt(name string, buffer []byte, offset int64) (in
 	return d.Directory.ReadAt(name, buffer, offset)
 }
 
-func (d *countingDirectory) Overwrite(name string, data []byte, isSynced bool) error {
+func (d *countingDirectory) Overwrite(name string, data []byte, offset int64, isSynced bool) error {
 	if isSynced {
 		d.syncCount++
 	}
-	return d.Directory.Overwrite(name, data, isSynced)
+	return d.Directory.Overwrite(name, data, offset, isSynced)
 }
 
 // appendProvisionalRows appends rows whose times need shiftMs.
@@ -78,11 +78,11 @@ func (d failingSyncDirectory) Create(name string) (spool.File, error) {
 	return failingSyncFile{file}, err
 }
 
-func (d failingSyncDirectory) Overwrite(name string, data []byte, isSynced bool) error {
+func (d failingSyncDirectory) Overwrite(name string, data []byte, offset int64, isSynced bool) error {
 	if strings.HasSuffix(name, ".spool") {
 		return spool.ErrWrite
 	}
-	return d.Directory.Overwrite(name, data, isSynced)
+	return d.Directory.Overwrite(name, data, offset, isSynced)
 }
 
 func TestStartAfterAFullDiskRewritesNoSyncedFile(t *testing.T) {

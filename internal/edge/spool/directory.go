@@ -8,6 +8,9 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sys/unix"
+
 	"twinsync.example/twinsync/internal/base/atomicfile"
 )
 
@@ -20,8 +23,10 @@ type Directory interface {
 	Create(name string) (File, error)
 	// ReadAt reads from the named file as io.ReaderAt does.
 	ReadAt(name string, buffer []byte, offset int64) (int, error)
-	// Overwrite writes data at the start of an existing file, and syncs the file if isSynced.
-	Overwrite(name string, data []byte, isSynced bool) error
+	// Overwrite writes data at offset in an existing file, and syncs the file if isSynced.
+	Overwrite(name string, data []byte, offset int64, isSynced bool) error
+	// GetFileID returns a number that differs for each copy of the named file, also one that has replaced it.
+	GetFileID(name string) (uint64, error)
 	// IsNearlyFull reports whether other users of the file system are about to lack space.
 	IsNearlyFull() bool
 	Remove(name string) error
@@ -99,16 +104,23 @@ func (d *DiskDirectory) ReadAt(name string, buffer []byte, offset int64) (int, e
 }
 
 // Overwrite implements Directory.
-func (d *DiskDirectory) Overwrite(name string, data []byte, isSynced bool) error {
+func (d *DiskDirectory) Overwrite(name string, data []byte, offset int64, isSynced bool) error {
 	file, err := os.OpenFile(d.getPath(name), os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
+	_, err = file.WriteAt(data, offset)
 	if err == nil && isSynced {
 		err = file.Sync()
 	}
 	return errors.Join(err, file.Close())
+}
+
+// GetFileID implements Directory. No copy can keep the change time, and a mounted snapshot has another device number.
+func (d *DiskDirectory) GetFileID(name string) (uint64, error) {
+	var status unix.Stat_t
+	err := unix.Stat(d.getPath(name), &status)
+	return xxhash.Sum64(fmt.Appendln(nil, status.Dev, status.Ino, status.Ctim.Nano())), err
 }
 
 // IsNearlyFull implements Directory.

@@ -20,7 +20,7 @@ func (s *Spool) newEndMark() *spoolpb.EndMark {
 	active, checkpoint := s.log.getActiveFile(), s.GetCheckpoint()
 	extents := joinExtents(cloneExtents(active.extents), 0, anyJoinCost)
 	for index := range extents {
-		extents[index].Channels = nil
+		extents[index].Channels, extents[index].emptyRows = nil, nil
 	}
 	return &spoolpb.EndMark{
 		InstallationId: s.log.installationID, RunId: uint64(active.run.ID), RunNumber: active.run.Number,
@@ -39,9 +39,9 @@ func (s *Spool) newEndMark() *spoolpb.EndMark {
 func storeEndMark(directory Directory, mark *spoolpb.EndMark, isSynced bool) error {
 	record := appendMessage(nil, kindEndMark, mark)
 	record = append(record, make([]byte, max(endMarkSize-len(record), 0))...)
-	err := directory.Overwrite(endMarkName, record, isSynced)
+	err := directory.Overwrite(endMarkName, record, 0, isSynced)
 	if errors.Is(err, fs.ErrNotExist) && createEndMark(directory) == nil {
-		return directory.Overwrite(endMarkName, record, isSynced)
+		return directory.Overwrite(endMarkName, record, 0, isSynced)
 	}
 	return err
 }

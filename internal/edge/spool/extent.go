@@ -13,6 +13,9 @@ import (
 // maxFileExtentCount limits the extents of a file, and those of all evicted files. Each progress record has both.
 const maxFileExtentCount = 16
 
+// maxEmptyRangeCount limits extent.emptyRows.
+const maxEmptyRangeCount = 8
+
 // extent is a protocol.Extent with what is needed to join and to narrow it.
 type extent struct {
 	protocol.Extent
@@ -20,6 +23,8 @@ type extent struct {
 	runNumber, listStart uint64
 	// rowCount is the number of rows that have a sample in the extent, or 0 if it is unknown.
 	rowCount uint64
+	// emptyRows holds the longest ranges of a refused extent that have no sample of it. It is never modified in place.
+	emptyRows rangeset.Set
 	// isProvisional means that the times still need a timeShift.
 	isProvisional bool
 	// isUnordered is false only if the times ascend over all rows in the range that have a sample with this IsRefused.
@@ -45,7 +50,7 @@ func newRangeExtent(rows rangeset.Range, fromMs, toMs int64) extent {
 // has a row. The part has the times of all of e.
 func (e extent) cut(window rangeset.Range, laneRows *[schema.PriorityCount]rangeset.Set) (part extent, exists bool) {
 	part = e
-	part.Start, part.Channels = math.MaxUint64, slices.Clone(e.Channels)
+	part.Start, part.Channels, part.emptyRows = math.MaxUint64, slices.Clone(e.Channels), nil
 	for lane := range part.Ends {
 		rows := rangeset.Range{Start: max(e.Start, window.Start), End: min(e.Ends[lane], window.End)}
 		if laneRows != nil {
@@ -75,7 +80,23 @@ func (e *extent) join(later *extent) {
 	if e.runNumber == 0 || e.listStart != later.listStart {
 		e.Channels = nil
 	}
+	if later.Start < e.GetRows().End {
+		e.emptyRows = nil
+	}
 	e.Join(&later.Extent)
+}
+
+// addEmptyRows records that a refused extent has no sample from its present end up to index.
+func (e *extent) addEmptyRows(index uint64) {
+	added := rangeset.Range{Start: e.GetRows().End, End: index}
+	if !e.IsRefused || added.Count() == 0 {
+		return
+	}
+	e.emptyRows = append(slices.Clip(e.emptyRows), added)
+	if len(e.emptyRows) > maxEmptyRangeCount {
+		shortest := slices.MinFunc(e.emptyRows, func(a, b rangeset.Range) int { return cmp.Compare(a.Count(), b.Count()) })
+		e.emptyRows.Remove(shortest)
+	}
 }
 
 func (e *extent) sharesRun(other *extent) bool {
@@ -209,6 +230,7 @@ func selectRowExtent(list []extent, f *file, index uint64, row *Row, isRefused b
 			isLast = false
 			continue
 		}
+		target.addEmptyRows(index)
 		target.isUnordered = target.isUnordered || row.TimeMs < target.MaxMs
 		target.MinMs, target.MaxMs = min(target.MinMs, row.TimeMs), max(target.MaxMs, row.TimeMs)
 		if target.rowCount > 0 {

@@ -89,7 +89,7 @@ func (d *faultyDisk) ReadAt(name string, buffer []byte, offset int64) (int, erro
 	return bytes.NewReader(d.files[name].data).ReadAt(buffer, offset)
 }
 
-func (d *faultyDisk) Overwrite(name string, data []byte, isSynced bool) error {
+func (d *faultyDisk) Overwrite(name string, data []byte, offset int64, isSynced bool) error {
 	file := d.files[name]
 	if file == nil {
 		return fs.ErrNotExist
@@ -97,12 +97,19 @@ func (d *faultyDisk) Overwrite(name string, data []byte, isSynced bool) error {
 	if err := d.startOperation(); err != nil {
 		return err
 	}
-	file.data = slices.Concat(data, file.data[min(len(data), len(file.data)):])
-	file.dirty.Add(rangeset.Range{End: uint64(len(data))})
+	file.data = slices.Concat(file.data[:offset], data, file.data[min(int(offset)+len(data), len(file.data)):])
+	file.dirty.Add(rangeset.Range{Start: uint64(offset), End: uint64(offset) + uint64(len(data))})
 	if isSynced {
 		return file.Sync()
 	}
 	return nil
+}
+
+func (d *faultyDisk) GetFileID(name string) (uint64, error) {
+	if d.files[name] == nil {
+		return 0, fs.ErrNotExist
+	}
+	return 0, d.startOperation()
 }
 
 func (d *faultyDisk) IsNearlyFull() bool { return d.isNearlyFull }

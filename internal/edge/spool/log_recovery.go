@@ -149,7 +149,7 @@ func addUndecodedRowExtent(list []extent, f *file, stored *storedRow) []extent {
 func includeDamagedRows(list []extent, previousEnd, index uint64) {
 	for position := range list {
 		if e := &list[position]; index > previousEnd && e.Start < index && e.GetRows().End > index {
-			e.rowCount, e.Channels, e.Ends = 0, nil, newRangeExtent(e.GetRows(), 0, 0).Ends
+			e.rowCount, e.emptyRows, e.Channels, e.Ends = 0, nil, nil, newRangeExtent(e.GetRows(), 0, 0).Ends
 		}
 	}
 }

@@ -39,6 +39,9 @@ func (s *Spool) recordLoss(rows rangeset.Range, extents []extent, cause error) {
 func (s *Spool) describeMissingRows(rows rangeset.Range) (list []extent) {
 	for whole := range s.log.listExtents(rows) {
 		part, _ := whole.cut(rows, nil)
+		if whole.emptyRows.CountWithin(part.GetRows()) == part.GetRows().Count() {
+			continue
+		}
 		if part.GetRows() == whole.GetRows() || s.narrowExtent(&part, whole) {
 			list = append(list, part)
 		}
@@ -75,6 +78,7 @@ func (s *Spool) narrowExtent(part, whole *extent) (hasMissingRow bool) {
 		}
 	}
 	// If rows without a sample of whole are missing too, part can consist of those.
+	otherCount = max(otherCount, whole.emptyRows.CountWithin(wholeRows))
 	mayBeEmpty := whole.rowCount > 0 && whole.rowCount+otherCount < wholeRows.Count() &&
 		whole.Start < part.Start && part.GetRows().End < wholeRows.End
 	// Shore narrows an accepted extent by the samples that it has.

@@ -44,7 +44,7 @@ type readOnlyDisk struct{ *faultyDisk }
 
 func (readOnlyDisk) Create(string) (spool.File, error) { return nil, syscall.EROFS }
 
-func (readOnlyDisk) Overwrite(string, []byte, bool) error { return syscall.EROFS }
+func (readOnlyDisk) Overwrite(string, []byte, int64, bool) error { return syscall.EROFS }
 
 func TestOpenKeepsTheBlockOfAnEmptyEndMark(t *testing.T) {
 	disk := newFaultyDisk()

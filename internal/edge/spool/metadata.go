@@ -177,7 +177,7 @@ func encodeExtents(list []extent) (encoded []*spoolpb.Extent) {
 			Start: e.Start, LaneLengths: lengths, MinMs: e.MinMs, DurationMs: e.MaxMs - e.MinMs,
 			Channels: encodeIndexes(e.Channels), IsRefused: e.IsRefused, IsUncertain: e.IsUncertain,
 			IsProvisional: e.isProvisional, IsUnordered: e.isUnordered, RowCount: e.rowCount, RunNumber: e.runNumber,
-			ListStart: e.listStart, IsEstimated: e.IsEstimated,
+			ListStart: e.listStart, IsEstimated: e.IsEstimated, EmptyRows: encodeIndexes(e.emptyRows),
 		})
 	}
 	return encoded
@@ -195,6 +195,10 @@ func decodeExtents(encoded []*spoolpb.Extent) (list []extent) {
 			},
 			runNumber: stored.GetRunNumber(), listStart: stored.GetListStart(), rowCount: stored.GetRowCount(),
 			isProvisional: stored.GetIsProvisional(), isUnordered: stored.GetIsUnordered(),
+		}
+		// A longer list would be widened.
+		if bounds := stored.GetEmptyRows(); len(bounds) <= 2*maxEmptyRangeCount {
+			e.emptyRows = decodeIndexes(bounds, maxRowIndex, maxEmptyRangeCount)
 		}
 		for lane, length := range stored.GetLaneLengths() {
 			if lane < len(e.Ends) && length > 0 {

@@ -214,8 +214,8 @@ func (r *recovery) startFirstRun() fileInfo {
 			parentID, number = newest.ID, newest.Number
 		}
 	}
-	parentEnd := protocol.RunClosed
-	if r.start.isRestartUnrecorded = !mark.GetIsClosed(); r.start.isRestartUnrecorded {
+	parentEnd, isClosed := protocol.RunClosed, mark.GetIsClosed()
+	if r.start.isRestartUnrecorded = !r.takeCloseStamp(mark.GetCloseId()) || !isClosed; r.start.isRestartUnrecorded {
 		parentEnd = protocol.RunInterrupted
 	}
 	first := r.newRun(parentID, number+1, parentEnd)
@@ -226,7 +226,7 @@ func (r *recovery) startFirstRun() fileInfo {
 		// The next start reads the same number. Shore would take it for a second device unless its own is higher.
 		first = r.newRun(parentID, number+1+uint64(r.options.HostUptime.Milliseconds()), parentEnd)
 	}
-	if parentEnd != protocol.RunClosed && r.wasLiveAtPowerLoss() {
+	if !isClosed && r.wasLiveAtPowerLoss() {
 		first.run.powerLossEpoch = r.epoch
 	}
 	return first

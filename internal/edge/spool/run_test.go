@@ -2,6 +2,8 @@ package spool_test
 
 import (
 	"errors"
+	"os"
+	"syscall"
 	"testing"
 	"time"
 
@@ -52,6 +54,24 @@ func TestCopiesOfADiskGiveSiblingRuns(t *testing.T) {
 	}
 }
 
+// The end mark of each copy says that the spool was closed.
+func TestParentIsInterruptedAfterTheReturnOfAClosedCopy(t *testing.T) {
+	path, copyPath := t.TempDir(), t.TempDir()
+	run := func() protocol.RunEnd {
+		directory := expect.Must(spool.OpenDiskDirectory(path))
+		s := openSpool(t, directory, smallOptions)
+		expect.NoError(t, appendRows(s, 0, 10), s.Close(0), directory.Close())
+		return getPresentRun(s).ParentEnd
+	}
+	run()
+	expect.Equal(t, "end before a restart", run(), protocol.RunClosed)
+	expect.NoError(t, os.CopyFS(copyPath, os.DirFS(path)))
+	expect.Equal(t, "end before a backup and a restart", run(), protocol.RunClosed)
+	expect.NoError(t, os.RemoveAll(path), syscall.Rename(copyPath, path))
+	expect.Equal(t, "end before a rollback", run(), protocol.RunInterrupted)
+	expect.Equal(t, "end before the next restart", run(), protocol.RunClosed)
+}
+
 func TestChannelListsArePartOfOneRun(t *testing.T) {
 	other := expect.Must(schema.New([]schema.Channel{{Name: "other"}, {Name: "fast", Kind: schema.Uint}}))
 	disk := newFaultyDisk()
@@ -74,7 +94,8 @@ func TestParentIsTruncatedInTheEpochsAfterAPowerLossWhileLive(t *testing.T) {
 		expected   protocol.RunEnd
 	}{
 		{hostBootID: 2, expected: protocol.RunTruncated}, {hostBootID: 1, expected: protocol.RunInterrupted},
-		{hostBootID: 0, expected: protocol.RunInterrupted}, {hostBootID: 2, isClosed: true},
+		{hostBootID: 0, expected: protocol.RunInterrupted}, {hostBootID: 1, isClosed: true},
+		{hostBootID: 2, isClosed: true, expected: protocol.RunInterrupted},
 		{hostBootID: 2, outageMs: 5000, expected: protocol.RunInterrupted},
 	} {
 		directory, options := spooltest.NewDirectory(vfs.NewMem(), ""), smallOptions

@@ -86,7 +86,8 @@ type startState struct {
 	// uptime is that of the log at Open, and uptimeOffset the log's uptime minus the process's monotonic time.
 	uptime, uptimeOffset time.Duration
 	hasProvisionalRows   bool
-	// isRestartUnrecorded means that the previous start did not close the spool, and no file states that yet.
+	// isRestartUnrecorded means that the previous start is not known to have closed the spool, and no file states that
+	// yet.
 	isRestartUnrecorded bool
 	// followsFailedWrite means that the previous start ended with rows that the disk had refused.
 	followsFailedWrite bool

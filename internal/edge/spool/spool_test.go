@@ -92,6 +92,7 @@ func expectRows(t *testing.T, times map[int]int64, from, to, step int) {
 func listFiles(directory spool.Directory) []string {
 	sizes := expect.Must(directory.List())
 	delete(sizes, "end.mark")
+	delete(sizes, "close.stamp")
 	return slices.Sorted(maps.Keys(sizes))
 }
 

@@ -121,13 +121,20 @@ func TestRefusedTimesOfEvictedRowsAreLostAfterARestore(t *testing.T) {
 	}
 }
 
-// Rows 2 and 4 are damaged. The count of refused rows shows that one of them was refused, but not which.
+// An accepted row and the refused row 1 are damaged. An extent knows 8 ranges of accepted rows, and beyond those only
+// the count of its own rows.
 func TestRefusedLossIsUncertainIfAnAcceptedRowAmongItsRowsIsDamagedToo(t *testing.T) {
+	expect.Equal(t, "IsUncertain by first row", listRefusedLosses(t, 7), map[uint64]bool{1: false})
+	expect.Equal(t, "IsUncertain by first row", listRefusedLosses(t, 41), map[uint64]bool{1: true, 3: true})
+}
+
+// listRefusedLosses writes rowCount rows, of which every fourth is accepted, and damages rows 1 and 3.
+func listRefusedLosses(t *testing.T, rowCount int) map[uint64]bool {
 	disk := newFaultyDisk()
 	s := openSpool(t, disk, spool.Options{})
 	var rowEnds []int64
-	for number := range 7 {
-		if number == 2 {
+	for number := range rowCount {
+		if number%4 == 3 {
 			expect.NoError(t, appendRows(s, number, number+1))
 		} else {
 			appendRefusedRow(s, newRow(number).TimeMs-60_000)
@@ -136,8 +143,8 @@ func TestRefusedLossIsUncertainIfAnAcceptedRowAmongItsRowsIsDamagedToo(t *testin
 	}
 	expect.NoError(t, s.Close(0))
 	editFile(disk, listFiles(disk)[0], func(data []byte) []byte {
-		data[rowEnds[2]-1] ^= 1
-		data[rowEnds[4]-1] ^= 1
+		data[rowEnds[1]-1] ^= 1
+		data[rowEnds[3]-1] ^= 1
 		return data
 	})
 	s = openSpool(t, disk, spool.Options{})
@@ -148,7 +155,7 @@ func TestRefusedLossIsUncertainIfAnAcceptedRowAmongItsRowsIsDamagedToo(t *testin
 			isUncertain[lost.Start] = lost.IsUncertain
 		}
 	}
-	expect.Equal(t, "IsUncertain by first row", isUncertain, map[uint64]bool{2: true, 4: true})
+	return isUncertain
 }
 
 func TestDamagedRefusedRowIsLostAtItsOwnTime(t *testing.T) {

@@ -138,20 +138,22 @@ func (b *syncBacklog) rewriteFiles(directory Directory) error {
 	return result
 }
 
+// rewriteFile skips each unreadable block, which is in no cache, so that no attempt could write it again.
 func rewriteFile(directory Directory, name string, size int64) error {
-	if size == 0 {
-		return nil
+	for offset := int64(0); offset < size; {
+		content := scanner{directory: directory, file: &file{name: name, size: size}, offset: offset, isStrict: true}
+		data, err := content.peek(int(size - offset))
+		if err == nil || isMediumError(err) {
+			err = directory.Overwrite(name, data, offset, true)
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil // The file was evicted meanwhile.
+		} else if err != nil {
+			return err
+		}
+		offset = (offset+int64(len(data)))/blockSize*blockSize + blockSize
 	}
-	content := scanner{directory: directory, file: &file{name: name, size: size}, isStrict: true}
-	data, err := content.peek(int(size))
-	// An unreadable block is in no cache, so no attempt could write it again.
-	if err == nil || isMediumError(err) {
-		err = directory.Overwrite(name, data, true)
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil // The file was evicted meanwhile.
-	}
-	return err
+	return nil
 }
 
 func (b *syncBacklog) storeDigests(directory Directory) error {
@@ -198,6 +200,7 @@ func (s *Spool) Close(now time.Duration) error {
 	s.live.limitMs = s.live.newestMs
 	job := s.PrepareSync(now)
 	job.isLast, job.mark.IsClosed = true, !s.start.isRestartUnrecorded
+	job.mark.CloseId = s.createCloseStamp()
 	err := job.Run()
 	if s.log.writer != nil {
 		err = errors.Join(err, s.log.writer.Close())

@@ -79,6 +79,19 @@ func TestUnreadableBlockCostsOnlyItsOwnRows(t *testing.T) {
 	}
 }
 
+// The first start crashes before it has synced a row.
+func TestRowsAfterAnUnreadableBlockBecomeDurable(t *testing.T) {
+	const maxRowsPerBlock = 4096/29 + 2
+	disk := newFaultyDisk()
+	expect.NoError(t, appendRows(openSpool(t, disk, spool.Options{InstallationID: 7}), 0, 1000))
+	directory := &unreadableDirectory{Directory: disk, prefix: "0000000000", start: 8192, end: 8193}
+	expect.NoError(t, openSpool(t, directory, spool.Options{}).PrepareSync(0).Run())
+	if rowCount := len(drainLane(t, openSpool(t, disk.cutPower(), spool.Options{}), schema.High)); rowCount <
+		1000-maxRowsPerBlock {
+		t.Errorf("%d of 1000 rows have survived the power loss, expected all but those of one block", rowCount)
+	}
+}
+
 func TestTransientReadErrorLosesNoRow(t *testing.T) {
 	for _, prefix := range []string{"0000000000", "0000000001", "0000000002"} {
 		directory, scopes := writeThreeRuns(t)

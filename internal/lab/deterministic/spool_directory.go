@@ -100,17 +100,25 @@ func (d *spoolDirectory) ReadAt(name string, buffer []byte, offset int64) (int, 
 }
 
 // Overwrite changes the synced content too, as the kernel's writeback can at any time.
-func (d *spoolDirectory) Overwrite(name string, data []byte, isSynced bool) error {
+func (d *spoolDirectory) Overwrite(name string, data []byte, offset int64, isSynced bool) error {
 	file, found := d.files[name]
 	if !found {
 		return fs.ErrNotExist
 	}
 	// The copy of an earlier disk state can share the old bytes.
-	file.data = slices.Concat(data, file.data[min(len(data), len(file.data)):])
+	file.data = slices.Concat(file.data[:offset], data, file.data[min(int(offset)+len(data), len(file.data)):])
 	if isSynced || file.syncedSize == 0 {
 		return file.Sync()
 	}
 	return nil
+}
+
+// GetFileID is equal for all copies, as in an image of a disk.
+func (d *spoolDirectory) GetFileID(name string) (uint64, error) {
+	if d.files[name] == nil {
+		return 0, fs.ErrNotExist
+	}
+	return 0, nil
 }
 
 func (d *spoolDirectory) IsNearlyFull() bool { return false }

@@ -234,7 +234,7 @@ type Run struct {
 	ParentId   uint64                 `protobuf:"fixed64,2,opt,name=parent_id,json=parentId,proto3" json:"parent_id,omitempty"`
 	Number     uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
 	FirstIndex uint64                 `protobuf:"varint,4,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
-	// The spool was new or not closed when the run began.
+	// The spool was new or not known to be closed when the run began.
 	IsParentInterrupted bool `protobuf:"varint,5,opt,name=is_parent_interrupted,json=isParentInterrupted,proto3" json:"is_parent_interrupted,omitempty"`
 	// If not 0, the parent was sending rows to this epoch when its host lost power.
 	PowerLossEpoch uint64 `protobuf:"fixed64,6,opt,name=power_loss_epoch,json=powerLossEpoch,proto3" json:"power_loss_epoch,omitempty"`
@@ -333,9 +333,11 @@ type Extent struct {
 	// The number of rows with a sample in the extent, or 0 if it is unknown.
 	RowCount uint64 `protobuf:"varint,10,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
 	// 0 if the run is unknown, or if there are several.
-	RunNumber     uint64 `protobuf:"varint,11,opt,name=run_number,json=runNumber,proto3" json:"run_number,omitempty"`
-	ListStart     uint64 `protobuf:"varint,12,opt,name=list_start,json=listStart,proto3" json:"list_start,omitempty"`
-	IsEstimated   bool   `protobuf:"varint,13,opt,name=is_estimated,json=isEstimated,proto3" json:"is_estimated,omitempty"`
+	RunNumber   uint64 `protobuf:"varint,11,opt,name=run_number,json=runNumber,proto3" json:"run_number,omitempty"`
+	ListStart   uint64 `protobuf:"varint,12,opt,name=list_start,json=listStart,proto3" json:"list_start,omitempty"`
+	IsEstimated bool   `protobuf:"varint,13,opt,name=is_estimated,json=isEstimated,proto3" json:"is_estimated,omitempty"`
+	// Pairs of start and end of some rows without a sample in the extent.
+	EmptyRows     []uint64 `protobuf:"varint,14,rep,packed,name=empty_rows,json=emptyRows,proto3" json:"empty_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,6 +461,13 @@ func (x *Extent) GetIsEstimated() bool {
 		return x.IsEstimated
 	}
 	return false
+}
+
+func (x *Extent) GetEmptyRows() []uint64 {
+	if x != nil {
+		return x.EmptyRows
+	}
+	return nil
 }
 
 // Progress is the spool's state apart from its rows. The newest in the log is in force. It describes only rows that
@@ -986,7 +995,9 @@ type EndMark struct {
 	// The disk refused the last row, a pending one or the last sync.
 	HasFailedWrite bool `protobuf:"varint,11,opt,name=has_failed_write,json=hasFailedWrite,proto3" json:"has_failed_write,omitempty"`
 	// No row follows the mark, and no restart is unrecorded.
-	IsClosed      bool `protobuf:"varint,12,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
+	IsClosed bool `protobuf:"varint,12,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
+	// A hash of the host's boot ID and the file ID of close.stamp, or 0. is_closed counts only while it matches.
+	CloseId       uint64 `protobuf:"fixed64,13,opt,name=close_id,json=closeId,proto3" json:"close_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1105,6 +1116,13 @@ func (x *EndMark) GetIsClosed() bool {
 	return false
 }
 
+func (x *EndMark) GetCloseId() uint64 {
+	if x != nil {
+		return x.CloseId
+	}
+	return 0
+}
+
 // Checkpoint is a protocol.Checkpoint of this installation.
 type Checkpoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1203,7 +1221,7 @@ const file_spool_proto_rawDesc = "" +
 	"\vfirst_index\x18\x04 \x01(\x04R\n" +
 	"firstIndex\x122\n" +
 	"\x15is_parent_interrupted\x18\x05 \x01(\bR\x13isParentInterrupted\x12(\n" +
-	"\x10power_loss_epoch\x18\x06 \x01(\x06R\x0epowerLossEpoch\"\x9f\x03\n" +
+	"\x10power_loss_epoch\x18\x06 \x01(\x06R\x0epowerLossEpoch\"\xbe\x03\n" +
 	"\x06Extent\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12!\n" +
 	"\flane_lengths\x18\x02 \x03(\x04R\vlaneLengths\x12\x15\n" +
@@ -1222,7 +1240,9 @@ const file_spool_proto_rawDesc = "" +
 	"run_number\x18\v \x01(\x04R\trunNumber\x12\x1d\n" +
 	"\n" +
 	"list_start\x18\f \x01(\x04R\tlistStart\x12!\n" +
-	"\fis_estimated\x18\r \x01(\bR\visEstimated\"\x97\x04\n" +
+	"\fis_estimated\x18\r \x01(\bR\visEstimated\x12\x1d\n" +
+	"\n" +
+	"empty_rows\x18\x0e \x03(\x04R\temptyRows\"\x97\x04\n" +
 	"\bProgress\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.twinsync.spool.FileInfoR\x04file\x12\x1b\n" +
 	"\tend_index\x18\x02 \x01(\x04R\bendIndex\x12\x1b\n" +
@@ -1272,7 +1292,7 @@ const file_spool_proto_rawDesc = "" +
 	"isEstimateB\n" +
 	"\n" +
 	"\b_from_msB\b\n" +
-	"\x06_to_ms\"\xb2\x03\n" +
+	"\x06_to_ms\"\xcd\x03\n" +
 	"\aEndMark\x12'\n" +
 	"\x0finstallation_id\x18\x01 \x01(\x06R\x0einstallationId\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x12\x1d\n" +
@@ -1290,7 +1310,8 @@ const file_spool_proto_rawDesc = "" +
 	"\x0elost_row_count\x18\n" +
 	" \x01(\x04R\flostRowCount\x12(\n" +
 	"\x10has_failed_write\x18\v \x01(\bR\x0ehasFailedWrite\x12\x1b\n" +
-	"\tis_closed\x18\f \x01(\bR\bisClosed\"w\n" +
+	"\tis_closed\x18\f \x01(\bR\bisClosed\x12\x19\n" +
+	"\bclose_id\x18\r \x01(\x06R\acloseId\"w\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\aR\x05scope\x12\x1b\n" +

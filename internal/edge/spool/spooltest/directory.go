@@ -47,7 +47,7 @@ func (d directory) ReadAt(name string, buffer []byte, offset int64) (int, error)
 	return file.ReadAt(buffer, offset)
 }
 
-func (d directory) Overwrite(name string, data []byte, isSynced bool) error {
+func (d directory) Overwrite(name string, data []byte, offset int64, isSynced bool) error {
 	path := d.fs.PathJoin(d.path, name)
 	if _, err := d.fs.Stat(path); err != nil {
 		return err
@@ -56,11 +56,16 @@ func (d directory) Overwrite(name string, data []byte, isSynced bool) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(data, 0)
+	_, err = file.WriteAt(data, offset)
 	if err == nil && isSynced {
 		err = file.Sync()
 	}
 	return errors.Join(err, file.Close())
+}
+
+func (d directory) GetFileID(name string) (uint64, error) {
+	_, err := d.fs.Stat(d.fs.PathJoin(d.path, name))
+	return 0, err
 }
 
 func (d directory) IsNearlyFull() bool { return false }
