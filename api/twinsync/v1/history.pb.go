@@ -296,9 +296,9 @@ type Gap struct {
 	From   *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	To     *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
 	Reason GapReason              `protobuf:"varint,3,opt,name=reason,proto3,enum=twinsync.v1.GapReason" json:"reason,omitempty"`
-	// Present, and true, only if the gap spans a crash, a replaced spool or a restore. Those can destroy
-	// readings together with the evidence of them, so reason is only the likelier of NO_DATA and LOST. Also true
-	// for a LOST gap whose readings' times are known only roughly.
+	// Present, and true, only if the gap spans a crash, a reboot, a replaced spool or a restore, or precedes
+	// the device's first registration. Readings can then be gone together with the evidence of them, so reason is
+	// only the likelier of NO_DATA and LOST. Also true for a LOST gap whose readings' times are known only roughly.
 	Uncertain     *bool `protobuf:"varint,4,opt,name=uncertain,proto3,oneof" json:"uncertain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

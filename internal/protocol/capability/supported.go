@@ -8,6 +8,7 @@ const (
 	LoadLevels       Set = 1 << 3
 	FrameDigests     Set = 1 << 4
 	CompactMarks     Set = 1 << 5
+	RoughLosses      Set = 1 << 7
 	FastForward      Set = 1 << 8
 )
 
@@ -19,5 +20,6 @@ var Supported = Registry{
 	{Bit: LoadLevels, Name: "load-levels", ConcernsGateways: true},
 	{Bit: FrameDigests, Name: "frame-digests"},
 	{Bit: CompactMarks, Name: "compact-marks", IsOfferedToDevices: true},
+	{Bit: RoughLosses, Name: "rough-losses"},
 	{Bit: FastForward, Name: "fast-forward"},
 }

@@ -55,7 +55,7 @@ func TestGapsStateTheirReason(t *testing.T) {
 	}
 	_, gaps := f.readHistory("a", "speed", startMs-5000, math.MaxInt64)
 	expect.Equal(t, "gaps", gaps, []history.Gap{
-		{FromMs: startMs - 5000, ToMs: startMs, Reason: history.GapNoData},
+		{FromMs: startMs - 5000, ToMs: startMs, Reason: history.GapNoData, IsUncertain: true},
 		{FromMs: startMs + 1000, ToMs: startMs + 4001, Reason: history.GapLost},
 		{FromMs: startMs + 4001, ToMs: startMs + 7000, Reason: history.GapNoData},
 		{FromMs: startMs + 7000, ToMs: startMs + 10_000, Reason: history.GapLost},

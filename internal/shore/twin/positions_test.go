@@ -45,7 +45,9 @@ func (f *fixture) measureGaps(fromMs, toMs int64) map[history.GapReason]int64 {
 func (f *fixture) expectNothingMissing() {
 	f.t.Helper()
 	missing := f.site.listMissingTimes(f.site.deviceByName["a"], &newTestChannels()[0])
-	expect.Equal(f.t, "missing times", len(missing), 0)
+	// Only the label of the time before the first registration remains.
+	expect.Equal(f.t, "missing times", missing,
+		[]history.MissingTimes{{FirstMs: 1, LastMs: startMs - 1, IsUncertain: true, IsLabel: true}})
 }
 
 // encodeLoss reports the rows from firstMs to lastMs, inclusive.

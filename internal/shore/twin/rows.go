@@ -104,7 +104,7 @@ func (i *ingester) addExtents(device *deviceState, sender position.Position, sta
 
 func (i *ingester) compactLedger(device *deviceState) {
 	device.ledger.Compact(&ledger.Archive{
-		Lists: i.schemas, DeviceLists: device.schemas,
+		Lists: i.schemas, DeviceLists: device.schemas, HasRoughLosses: i.capabilities.Has(capability.RoughLosses),
 		Write: func(channel string, times history.MissingTimes) {
 			i.workers[0].writer.WriteMissingTimes(device.name, channel, times)
 		},

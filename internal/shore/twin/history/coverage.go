@@ -72,7 +72,10 @@ func (h *hole) interrupts(lastMs, nextMs int64, definition *Definition) bool {
 	case !h.overlaps(lastMs+1, nextMs) || distanceMs <= 1 || h.isLabel:
 		return false
 	case h.reason == GapNoData:
-		return distanceMs <= definition.gapThresholdMs && h.hasDowntime(lastMs, nextMs, definition.intervalMs)
+		// A longer distance is a gap anyway, but without an interval that starts too late for a reading before a crash.
+		isDueAtOnce := definition.intervalMs == 0 && h.isUncertain && h.minMs == lastMs+1
+		return (distanceMs <= definition.gapThresholdMs || isDueAtOnce) &&
+			h.hasDowntime(lastMs, nextMs, definition.intervalMs)
 	case h.isUncertain && h.endsAtSample && !endsBetween:
 		// The sample that ends h early can be the next one, from a copy of the disk that has returned.
 		return distanceMs > cmp.Or(definition.intervalMs*3/2, sampleJitterMs)
@@ -169,7 +172,9 @@ func (r *Reader) listHoles(fromMs, toMs int64) ([][]hole, error) {
 func (r *Reader) appendSkips(
 	dst []hole, stream *Stream, listDelivered func() ([]deliveredRows, error), fromMs, toMs int64,
 ) ([]hole, error) {
-	all := slices.Clip(stream.Missing)
+	all := slices.DeleteFunc(slices.Clone(stream.Missing), func(missing MissingTimes) bool {
+		return !(timeRange{missing.FirstMs, missing.LastMs}).overlaps(fromMs, toMs)
+	})
 	keys := getRangeFrom(r.archive.newKey(tableLostSkips, r.state.Name, stream.Channel.Name), fromMs)
 	err := iterate(r.openIterator, keys, func(_ []byte, value *wire.Reader) error {
 		lost := MissingTimes{

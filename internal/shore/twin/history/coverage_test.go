@@ -238,6 +238,13 @@ func TestCrashMakesNoGapAtLaterJitter(t *testing.T) {
 	expect.Equal(t, "gaps", gaps, []Gap{{FromMs: 200, ToMs: 400, IsUncertain: true}})
 }
 
+func TestGapOfACrashStartsAtOnceWithoutAnInterval(t *testing.T) {
+	s := newLiveStream(t, 0, []int64{0, 100, 9000}, rollupMs)
+	s.state.Streams[0].Missing = []MissingTimes{{FirstMs: 101, LastMs: 8999, IsUncertain: true, IsBetweenSamples: true}}
+	gaps, _ := s.read(t, 0, 9000, time.Second)
+	expect.Equal(t, "gaps", gaps, []Gap{{FromMs: 101, ToMs: 9000, IsUncertain: true}})
+}
+
 func TestRangeWithoutASampleKeepsItsReasonAlthoughItEndsInTheFuture(t *testing.T) {
 	s := newLiveStream(t, 100*time.Millisecond, []int64{0, 100}, 2000)
 	s.state.Streams[0].Missing = []MissingTimes{{FirstMs: 101, LastMs: 4999, IsLost: true, IsBetweenSamples: true}}

@@ -37,6 +37,8 @@ type Archive struct {
 	// DeviceLists holds the lists that have the device's channels.
 	DeviceLists []*schema.Schema
 	Write       func(channel string, times history.MissingTimes)
+	// HasRoughLosses means that capability.RoughLosses is active.
+	HasRoughLosses bool
 }
 
 func (l *Ledger) getCapacities() *capacities { return cmp.Or(l.capacities, &defaultCapacities) }
@@ -55,6 +57,9 @@ func (l *Ledger) Compact(archive *Archive) {
 				if !r.isFinished(target, &target.missing[missing]) {
 					continue
 				}
+				if archive.HasRoughLosses && r.bordersPendingRows(target, missing) {
+					continue
+				}
 				if finishedCount++; finishedCount > capacities.finishedCount {
 					l.archiveRange(rangeID{index, priority, missing}, archive)
 				}
@@ -69,27 +74,34 @@ func (r *run) hasOnlyStoredTimes(m *missingRows) bool { return m.isArchived && m
 
 // isFinished reports whether m has times, and no row that the device has yet to send.
 func (r *run) isFinished(target *lane, m *missingRows) bool {
+	return !r.hasOnlyStoredTimes(m) && !r.hasPendingRows(target, m)
+}
+
+func (r *run) hasPendingRows(target *lane, m *missingRows) bool {
 	kept := intersect(m.Range, rangeset.Range{End: r.keptEnd})
-	return !r.hasOnlyStoredTimes(m) && kept.End != endless &&
-		target.saved.CountWithin(kept)+target.lost.CountWithin(kept) == kept.Count()
+	return kept.End == endless || target.saved.CountWithin(kept)+target.lost.CountWithin(kept) != kept.Count()
+}
+
+// bordersPendingRows reports whether a neighbour of target.missing[index] has rows whose samples will narrow its times.
+func (r *run) bordersPendingRows(target *lane, index int) bool {
+	m := &target.missing[index]
+	return slices.ContainsFunc(target.missing[max(index-1, 0):min(index+2, len(target.missing))],
+		func(other missingRows) bool {
+			return (other.End == m.Start || other.Start == m.End) && r.hasPendingRows(target, &other)
+		})
 }
 
 // archiveRange moves the times of a missing range to archive. An endless one stays for the rows that are not known yet.
 func (l *Ledger) archiveRange(id rangeID, archive *Archive) {
 	r := l.runs[id.run]
-	target, names := &r.lanes[id.priority], map[string]bool{}
+	target := &r.lanes[id.priority]
 	m := &target.missing[id.missing]
 	lists := archive.DeviceLists
 	if list := archive.Lists[r.getListHash(m.Start)]; list != nil {
 		lists = []*schema.Schema{list}
 	}
-	for _, list := range lists {
-		for index := range list.Channels {
-			names[list.Channels[index].Name] = true
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(names)) {
-		for _, times := range l.appendTimes(nil, id, name, archive.Lists) {
+	for _, name := range listChannelNames(lists) {
+		for _, times := range l.appendTimes(nil, id, name, archive.Lists, archive.HasRoughLosses) {
 			archive.Write(name, times)
 		}
 	}
@@ -100,8 +112,23 @@ func (l *Ledger) archiveRange(id rangeID, archive *Archive) {
 	}
 }
 
+func listChannelNames(lists []*schema.Schema) []string {
+	names := map[string]bool{}
+	for _, list := range lists {
+		for index := range list.Channels {
+			names[list.Channels[index].Name] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(names))
+}
+
 // removeOldestRuns archives and forgets count runs. Any pending rows of theirs read as lost.
 func (l *Ledger) removeOldestRuns(count int, archive *Archive) {
+	if earlier := l.appendTimesBeforeFirstRun(nil); archive.HasRoughLosses && len(earlier) > 0 {
+		for _, name := range listChannelNames(archive.DeviceLists) {
+			archive.Write(name, earlier[0])
+		}
+	}
 	for index, r := range l.runs[:count] {
 		r.keptEnd = 0
 		for priority := range schema.Priority(schema.PriorityCount) {

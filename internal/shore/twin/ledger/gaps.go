@@ -9,6 +9,7 @@ import (
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/history"
+	"twinsync.example/twinsync/internal/shore/twin/position"
 )
 
 // Lists holds the channel lists that the site knows.
@@ -16,11 +17,12 @@ type Lists map[schema.Hash]*schema.Schema
 
 // ListMissingTimes returns the times in which the channel called name can lack samples. The pending ones come first.
 func (l *Ledger) ListMissingTimes(name string, lists Lists) (times []history.MissingTimes) {
+	times = l.appendTimesBeforeFirstRun(nil)
 	for index, r := range l.runs {
 		for priority := range schema.Priority(schema.PriorityCount) {
 			for missing := range r.lanes[priority].missing {
 				if !r.hasOnlyStoredTimes(&r.lanes[priority].missing[missing]) {
-					times = l.appendTimes(times, rangeID{index, priority, missing}, name, lists)
+					times = l.appendTimes(times, rangeID{index, priority, missing}, name, lists, true)
 					times = l.appendTimesOfOmittedLists(times, rangeID{index, priority, missing}, name)
 				}
 			}
@@ -36,6 +38,21 @@ func (l *Ledger) ListMissingTimes(name string, lists Lists) (times []history.Mis
 		return -1
 	})
 	return slices.Compact(times)
+}
+
+// appendTimesBeforeFirstRun labels the time before the device's first registration and first known row. A disk that was
+// replaced before the site heard of it can have had rows then. The runs of earlier releases have no first time.
+func (l *Ledger) appendTimesBeforeFirstRun(dst []history.MissingTimes) []history.MissingTimes {
+	if len(l.runs) == 0 || l.runs[0].start != (position.Position{Lineage: 1, BootCount: 1}) ||
+		l.runs[0].id.IsDerived(l.runs[0].installationID, 1) {
+		return dst
+	}
+	firstMs := l.runs[0].listedMs
+	if index := slices.IndexFunc(l.runs, func(r *run) bool { return r.getOldestMs() != 0 }); index >= 0 {
+		firstMs = min(firstMs, l.runs[index].getOldestMs())
+	}
+	return history.AppendUnlessEmpty(dst,
+		history.MissingTimes{FirstMs: 1, LastMs: firstMs - 1, IsUncertain: true, IsLabel: true})
 }
 
 // rangeID selects an element of lane.missing.
@@ -60,13 +77,17 @@ type channelRows struct {
 	previousRunMs int64
 	// latestMs limits the timestamps of run that were not future when the next was listed. It is 0 for the tip.
 	latestMs int64
+	// hasRoughLosses is Archive.HasRoughLosses, or true for a read.
+	hasRoughLosses bool
 }
 
 // appendTimes appends the times in which one missing range can have samples of the channel called name.
 // If lists is nil, its rows can have any channel.
-func (l *Ledger) appendTimes(dst []history.MissingTimes, id rangeID, name string, lists Lists) []history.MissingTimes {
+func (l *Ledger) appendTimes(
+	dst []history.MissingTimes, id rangeID, name string, lists Lists, hasRoughLosses bool,
+) []history.MissingTimes {
 	r := l.runs[id.run]
-	c := channelRows{run: r, lane: &r.lanes[id.priority], index: -1, limit: unlimited}
+	c := channelRows{run: r, lane: &r.lanes[id.priority], index: -1, limit: unlimited, hasRoughLosses: hasRoughLosses}
 	c.missingRows = &c.lane.missing[id.missing]
 	list := c.list
 	if hash := r.getListHash(c.Start); hash != (schema.Hash{}) || lists == nil {
@@ -139,7 +160,7 @@ func (l *Ledger) appendTimesOfOmittedLists(dst []history.MissingTimes, id rangeI
 	if first < 0 || r.lists[first].FirstIndex <= r.lanes[id.priority].missing[id.missing].Start {
 		return dst
 	}
-	for _, times := range l.appendTimes(nil, id, name, nil) {
+	for _, times := range l.appendTimes(nil, id, name, nil, true) {
 		if times.IsLost || times.IsUncertain {
 			times.IsUncertain, times.IsLabel = true, true
 		}
@@ -203,7 +224,11 @@ func (c *channelRows) appendStatedTimes(dst []history.MissingTimes, extent *prot
 	if rows.Count() == 0 || c.index >= 0 && len(extent.Channels) > 0 && !extent.Channels.Contains(uint64(c.index)) {
 		return dst
 	}
-	dst = c.appendExtentTimes(dst, extent, rows, times)
+	if c.hasRoughLosses && extent.IsUncertain && extent.IsLost && !extent.IsRefused {
+		dst = c.appendRoughLoss(dst, extent, rows, times)
+	} else {
+		dst = c.appendExtentTimes(dst, extent, rows, times)
+	}
 	// Only the next run limits the unknown times of the last rows, and its timestamps do not if they step back.
 	if extent.IsUncertain && !extent.IsRefused && rows.End == c.run.knownEnd && c.run.newestMs >= max(c.nextRunMs, 1) {
 		dst = c.appendExtentTimes(dst, extent, rows,

@@ -276,7 +276,7 @@ func TestDamagedRowsAcrossAClockStepSplitNoSamplesOfAnEarlierRun(t *testing.T) {
 	isSplit := slices.ContainsFunc(gaps, func(gap history.Gap) bool {
 		return firstMs < gap.ToMs && gap.ToMs <= firstMs+20 && gap.IsUncertain
 	})
-	expect.Failure(t, isSplit, "the first run has uncertain gaps: %+v", gaps)
+	expect.Equal(t, "whether the first run has uncertain gaps", isSplit, false)
 }
 
 // newHighRow returns a row of the high lane of modelList with a sample of its first channel.
@@ -322,14 +322,16 @@ func BenchmarkCrashLoop(b *testing.B) {
 
 func TestInheritedRunThatTheSpoolLacksMarksNoEarlierRun(t *testing.T) {
 	var l Ledger
-	first := protocol.Run{ID: 1, Number: 1, Lists: []protocol.RunList{{SchemaHash: modelList.Hash}}}
+	first := protocol.Run{
+		ID: protocol.DeriveRunID(7, 1, 0), Number: 1, Lists: []protocol.RunList{{SchemaHash: modelList.Hash}},
+	}
 	l.Inherit(7, &first, 1, new([schema.PriorityCount]InheritedLane), 5000)
 	second := protocol.Run{ID: 2, Number: 2, FirstIndex: 50, Lists: first.Lists}
 	l.Inherit(7, &second, 1, &[schema.PriorityCount]InheritedLane{{
 		End: 90, Missing: []InheritedRows{{Rows: rangeset.Range{Start: 50, End: 80}}},
 	}}, 9000)
 	l.AddRegistration(&protocol.Register{
-		InstallationID: 7, Runs: []protocol.Run{first, {ID: 3, ParentID: 1, Number: 3, FirstIndex: 50}},
+		InstallationID: 7, Runs: []protocol.Run{first, {ID: 3, ParentID: first.ID, Number: 3, FirstIndex: 50}},
 	}, 10_000)
 	expect.Equal(t, "times", l.ListMissingTimes("fast", Lists{modelList.Hash: modelList}), []history.MissingTimes{
 		{FirstMs: 5001, LastMs: 9000, IsLost: true, IsUncertain: true, HasAcceptedSamples: true},

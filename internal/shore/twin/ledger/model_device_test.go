@@ -136,8 +136,9 @@ func (d *modelDevice) statePending() {
 
 func (d *modelDevice) compact() {
 	d.ledger.Compact(&Archive{
-		Lists:       Lists{modelList.Hash: modelList},
-		DeviceLists: []*schema.Schema{modelList},
+		HasRoughLosses: true,
+		Lists:          Lists{modelList.Hash: modelList},
+		DeviceLists:    []*schema.Schema{modelList},
 		Write: func(channel string, times history.MissingTimes) {
 			d.stored[channel] = append(d.stored[channel], times)
 		},
