@@ -37,9 +37,8 @@ time. `TestP4DeviceThatFollowedClocksAheadIsLiveOnceThatTimeHasPassed` shows tha
 
 ### Wrong wall clocks set a floor after a restore
 
-Seed 24 of `TestHeldFlagsUnderRandomFaults` has wall clocks that are 45 s ahead, and a cluster time that lags after `recover`. A device takes its wall clock for
-[a witness](../decisions/as-of-floor.md) that time was set back, and sends right timestamps to history only until the floor has passed. A run with right wall clocks and a
-real setback looks the same to it, and there the floor keeps P4. The seed passed until an unrelated byte shifted its timing. No fix was built.
+A device takes two wall clocks that are ahead for [a witness](../decisions/as-of-floor.md) that a restore has set time back. It sends right timestamps to history only until
+the floor has passed, or its wall clock is corrected. A run with right wall clocks and a real setback looks the same to it, and there the floor keeps P4.
 
 ### Others
 

@@ -12,8 +12,10 @@ type timeSetback struct {
 	witnessedMs int64
 	// statedMs is the latest that anyone has stated before this process sent a row live, or 0.
 	statedMs int64
-	// firstWallMs is the wall clock at the first mapping. It counts while two wall clocks are ahead of cluster time.
-	firstWallMs int64
+	// firstWallMs is the wall clock at firstMappedAt, and wallFloorMs is that less the wall clock's steps back since.
+	// The latter counts while two wall clocks are ahead of cluster time.
+	firstWallMs, wallFloorMs int64
+	firstMappedAt            time.Duration
 	// followsRollback is that of any directive so far. It outlasts the directive, so writes are refused at once.
 	followsRollback bool
 	// initialLiveMs is the spool's newest live timestamp at the start of the process.
@@ -38,7 +40,7 @@ func (s *Sender) mayResumeWith(timeMs int64) bool {
 func (s *Sender) getOtherDiskFloorMs() int64 {
 	floorMs, reachedMs := s.control.directive.AsOfFloorMs, s.setback.statedMs
 	if s.dispute.restsOnWallClocks && s.dispute.errorMs < 0 {
-		reachedMs = max(reachedMs, s.setback.firstWallMs)
+		reachedMs = max(reachedMs, s.setback.wallFloorMs)
 	}
 	// The twin cannot recognize a copy that is newer than its backup. That matters if timestamps follow cluster time.
 	if reachedMs != 0 && (floorMs != 0 || s.setback.followsRollback && s.dispute.usesTimeline) {
@@ -56,8 +58,9 @@ func (s *Sender) observeSetback(now time.Duration, wallMs, statedMs int64, chang
 		witnessedMs = s.spool.GetNewestLiveMs()
 	}
 	if change.isFirst {
-		t.firstWallMs = wallMs
+		t.firstWallMs, t.firstMappedAt = wallMs, now
 	}
+	t.wallFloorMs = min(t.firstWallMs, wallMs-(now-t.firstMappedAt).Milliseconds())
 	if witnessedMs > t.witnessedMs {
 		t.witnessedMs, s.pingDue = witnessedMs, now
 	}

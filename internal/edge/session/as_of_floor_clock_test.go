@@ -8,6 +8,7 @@ import (
 
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 func TestP4DeviceThatFollowedClocksAheadIsLiveOnceThatTimeHasPassed(t *testing.T) {
@@ -32,4 +33,14 @@ func TestP4DeviceThatFollowedClocksAheadIsLiveOnceThatTimeHasPassed(t *testing.T
 	if len(timesMs) == 0 || slices.Min(timesMs) < servedMs || slices.Max(timesMs) < h.getTrueMs()-1000 {
 		t.Errorf("the live timestamps are %v, expected them from %d to the present", timesMs, servedMs)
 	}
+}
+
+// Both wall clocks are 45 s ahead at the first mapping, and then only 5 s.
+func TestWallClockThatStepsBackLowersItsAsOfFloor(t *testing.T) {
+	s := newHarness(t, 1).sender
+	s.setback.followsRollback, s.dispute = true, clockMismatch{errorMs: -5000, restsOnWallClocks: true, usesTimeline: true}
+	s.observeSetback(0, epochMs+45_000, 0, mappingChange{isFirst: true})
+	expect.Equal(t, "floor", s.getAsOfFloorMs(), epochMs+47_000)
+	s.observeSetback(10*time.Second, epochMs+15_000, 0, mappingChange{})
+	expect.Equal(t, "floor after the step", s.getAsOfFloorMs(), epochMs+7000)
 }

@@ -29,8 +29,7 @@ type timeline struct {
 	mapped  bool
 	era     clock.Era
 	cluster clock.Interval
-	// maxDelay is the longest that the last heartbeat can have travelled, less what cluster includes of that. Cluster
-	// time can exceed cluster by it.
+	// maxDelay is heard.maxDelay at the last update of cluster, which cluster time can exceed by it.
 	maxDelay time.Duration
 	// gatewayLeadMs is how far the wall clock of the gateway is ahead of the lower bound of cluster time.
 	gatewayLeadMs int64
@@ -52,6 +51,8 @@ type heardTime struct {
 	era      clock.Era
 	interval clock.Interval
 	jumpedAt time.Duration
+	// maxDelay is the longest that the last heartbeat can have travelled, less what interval includes of that.
+	maxDelay time.Duration
 	// gateway is interval from the heartbeats of the present connection alone.
 	gateway clock.Interval
 	// leastWidth is that of the narrowest interval of the era, or 0.
@@ -93,11 +94,11 @@ func (t *timeline) getLowerMs(at time.Duration) int64 {
 // isFuture reports whether timeMs was certainly more than clock.MaxSkew ahead at monotonic time at. Until a new era
 // is mapped, it must be ahead of both eras.
 func (t *timeline) isFuture(timeMs int64, at time.Duration) bool {
-	upper := t.cluster.Extrapolate(at).Upper
+	upper := t.cluster.Extrapolate(at).Upper + t.maxDelay
 	if t.isSuperseded {
-		upper = max(upper, t.heard.interval.Extrapolate(at).Upper)
+		upper = max(upper, t.heard.interval.Extrapolate(at).Upper+t.heard.maxDelay)
 	}
-	return t.mapped && clock.IsFuture(timeMs, (upper+t.maxDelay).Milliseconds())
+	return t.mapped && clock.IsFuture(timeMs, upper.Milliseconds())
 }
 
 // observeHeartbeat refines the mapping, and steers the timeline toward cluster time.
@@ -116,14 +117,11 @@ func (t *timeline) observeHeartbeat(now time.Duration, wallMs int64, heartbeat *
 	// A timeline that seems ahead may be right, and the heartbeat late.
 	timeMs := t.getTimeMs(now)
 	leadMs := timeMs - t.heard.interval.Upper.Milliseconds() - toleranceMs
-	if heartbeat.DeviceTimeMs != 0 {
-		compensated := t.heard.interval.Lower - time.Duration(heartbeat.ClusterTimeLowerMs)*time.Millisecond
-		t.maxDelay = max(now-time.Duration(heartbeat.DeviceTimeMs)*time.Millisecond-compensated, 0)
-	} else if (change.isFirst || change.isNewEra) && leadMs > 0 {
+	if heartbeat.DeviceTimeMs == 0 && (change.isFirst || change.isNewEra) && leadMs > 0 {
 		return mappingChange{}
 	}
 	t.mapped, t.isSuperseded = true, false
-	t.era, t.cluster = t.heard.era, t.heard.interval
+	t.era, t.cluster, t.maxDelay = t.heard.era, t.heard.interval, t.heard.maxDelay
 	t.gatewayLeadMs = heartbeat.WallMs - heartbeat.ClusterTimeLowerMs
 
 	// A wall clock within the interval is more precise than the midpoint of a link's round trip.
@@ -167,6 +165,9 @@ func (h *heardTime) observe(now time.Duration, heartbeat *lan.Heartbeat) {
 	maxDelay := now - time.Duration(heartbeat.DeviceTimeMs)*time.Millisecond
 	if heartbeat.DeviceTimeMs != 0 && h.gateway.Lower-received.Lower > max(maxDelay, 0)+withdrawalMargin {
 		h.interval, h.gateway, h.leastWidth = received, received, 0
+	}
+	if heartbeat.DeviceTimeMs != 0 {
+		h.maxDelay = max(maxDelay-(h.interval.Lower-received.Lower), 0)
 	}
 	h.leastWidth = min(cmp.Or(h.leastWidth, uncertainty), uncertainty)
 }

@@ -273,6 +273,20 @@ func TestTimestampOfANewEraIsNotFutureBeforeItsMapping(t *testing.T) {
 	expect.Equal(t, "whether the return to era 1 is a new era", observe(10*time.Second, 5000, 1).isNewEra, true)
 }
 
+func TestHeartbeatOfANewEraThatWaitedMakesNoRightTimestampFuture(t *testing.T) {
+	const trueStartMs = 1_800_000_000_000
+	line := newTimeline(0, trueStartMs)
+	observe := func(now, sentAt time.Duration, lagMs int64, era clock.Era) {
+		line.observeHeartbeat(now, trueStartMs+now.Milliseconds(), &lan.Heartbeat{
+			ClusterTimeLowerMs: trueStartMs + sentAt.Milliseconds() - lagMs, Era: era, DeviceTimeMs: sentAt.Milliseconds(),
+		})
+	}
+	observe(time.Second, time.Second, 5000, 1)
+	observe(2*time.Second, 2*time.Second, 5000, 1)
+	observe(13*time.Second, 3*time.Second, 0, 2)
+	expect.Equal(t, "whether a right timestamp is future", line.isFuture(trueStartMs+13_000, 13*time.Second), false)
+}
+
 // observeInterval gives line an undelayed heartbeat whose interval is from lowerMs to upperMs around the true time.
 func observeInterval(line *timeline, now time.Duration, trueStartMs, wallLeadMs, lowerMs, upperMs int64) {
 	trueMs := trueStartMs + now.Milliseconds()
