@@ -116,11 +116,7 @@ func (d *deviceRecord) assignSample(name string, s *sample, visited map[*row]boo
 }
 
 // describeExcuse marks a missing reading of which shore cannot know.
-func (d *deviceRecord) describeExcuse(r *row, name string, g gap) string {
-	isForgotten := rollbacks.containsFunc(func(b rollback) bool { return b.isEmptyStart && r.writeMs < b.servingMs })
-	if isForgotten && d.hasWipes {
-		return " (excused: neither the empty twins nor the empty spool know of the row)"
-	}
+func (d *deviceRecord) describeExcuse(name string, g gap) string {
 	if d.history[name] == nil && d.isLossy() && d.hasListChanges {
 		return " (excused: shore has no row of this former channel, and so no stream)"
 	}
@@ -226,7 +222,7 @@ func (d *deviceRecord) checkStoredReadings() {
 			}
 			if g := findGap(stored.Gaps, r.time); s == nil {
 				absentRows[r.index] = true
-				check("HIS-5", "destroyed reading is in "+g.Reason+d.describeExcuse(r, name, g), d,
+				check("HIS-5", "destroyed reading is in "+g.Reason+d.describeExcuse(name, g), d,
 					g.Reason == "GAP_REASON_LOST", "%s %v in %v", name, r, g)
 			}
 		}

@@ -101,7 +101,7 @@ func (d *deviceRecord) checkRecentHistory(read *historyRead) {
 			default:
 				subject = "reading after the last sample (excused: shore need not know of a lane that lags)"
 			}
-			check("HIS-5", subject+" is in "+g.Reason+d.describeExcuse(r, name, g), d,
+			check("HIS-5", subject+" is in "+g.Reason+d.describeExcuse(name, g), d,
 				g.Reason == "GAP_REASON_PENDING" ||
 					g.Reason == "GAP_REASON_LOST", "%s %v in %v, read at %v; gaps %v", name, r, g, timestamp(sentMs),
 				stored.Gaps)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"twinsync.example/twinsync/internal/schema"
 )
 
 // Gap is a range of a stream's history in which no sample holds, from FromMs, inclusive, to ToMs, exclusive.
@@ -46,9 +48,6 @@ type Interruptions struct {
 	// UnknownLists holds the channel lists that the site lacks, as indexes among the truth's first one and the
 	// arguments of Truth.ChangeChannels.
 	UnknownLists []uint8
-	// UntraceableTimes holds those of the rows that the return of a cleanly closed copy of the disk has undone, before
-	// the site knew of their start. No node can tell that from downtime.
-	UntraceableTimes map[int64]bool
 	// PresentMs, unless it is 0, is the site's time. History has no gap after both that and its last sample.
 	PresentMs int64
 }
@@ -74,11 +73,16 @@ type gapCheck struct {
 	// mustBeCertain means that no timestamp was refused, and that the device started once, or lost nothing and
 	// always stopped cleanly.
 	mustBeCertain bool
+	// firstMs is the timestamp of the device's first row. No node can know whether another disk had rows before it.
+	firstMs int64
 }
 
 // A run of refused timestamps ascends in steps of at most maxRefusedStepMs. A spool keeps maxRefusedRunCount extents,
 // which it shares with the accepted timestamps between those runs.
 const maxRefusedStepMs, maxRefusedRunCount = 1000, 8
+
+// maxSampleDelayMs is the longest distance that is no gap for a channel without an interval.
+const maxSampleDelayMs = 5000
 
 // CheckGaps compares the gaps of each channel of a device with truth. Call it after backfill has drained. No gap is
 // then pending, each destroyed reading is in a gap, and each gap has a cause that its reason names.
@@ -117,6 +121,9 @@ func (c *gapCheck) listCauses(isLost map[uint32]bool) {
 		len(c.interruptions.ReplacedIndexes)+len(isLost) == 0
 	c.mustBeCertain = (slices.Equal(c.interruptions.StartIndexes, []uint32{0}) || hasOnlyCleanStops) &&
 		!slices.ContainsFunc(rows, func(r row) bool { return r.origin.isRefused })
+	if c.firstMs = math.MaxInt64; len(rows) > 0 {
+		c.firstMs = rows[0].timeMs
+	}
 	if len(isLost) > 0 {
 		c.floodTimes = findFloodTimes(rows)
 	}
@@ -258,10 +265,9 @@ func (c *gapCheck) checkDestroyedReadings(channel int, readings []writtenReading
 		if mayBeUnknown && around.toMs-getRegularDistanceMs(&c.truth.Channels[channel]) <= around.fromMs {
 			continue
 		}
-		isUntraceable := c.interruptions.UntraceableTimes[written.timeMs]
 		if !slices.ContainsFunc(history.Gaps, func(gap Gap) bool {
 			return gap.FromMs < around.toMs && gap.ToMs > around.fromMs &&
-				(gap.Reason == "lost" || mayBeUnknown && (gap.IsUncertain || isUntraceable))
+				(gap.Reason == "lost" || mayBeUnknown && gap.IsUncertain)
 		}) {
 			c.fail(channel, "has no lost gap for the destroyed reading at %d, between the samples at %d and %d",
 				written.timeMs, around.fromMs, around.toMs)
@@ -291,6 +297,12 @@ func findWriteNeighbours(readings []writtenReading, index uint32, isSelected fun
 	return neighbours
 }
 
+// precedesFirstRow reports whether gap has no data before the device's first row, and at most until a sample was due.
+func (c *gapCheck) precedesFirstRow(gap Gap, definition *schema.Channel) bool {
+	return gap.Reason == "no_data" && gap.FromMs < c.firstMs &&
+		gap.ToMs-max(2*definition.Interval.Milliseconds(), maxSampleDelayMs) <= c.firstMs
+}
+
 func (c *gapCheck) checkReasons(channel int, history *StreamHistory) {
 	definition := &c.truth.Channels[channel]
 	for _, gap := range history.Gaps {
@@ -300,7 +312,7 @@ func (c *gapCheck) checkReasons(channel int, history *StreamHistory) {
 		switch {
 		case findSample(history.Samples, gap.FromMs) != findSample(history.Samples, gap.ToMs):
 			c.fail(channel, "has a sample within %+v", gap)
-		case gap.IsUncertain && c.mustBeCertain:
+		case gap.IsUncertain && c.mustBeCertain && !c.precedesFirstRow(gap, definition):
 			c.fail(channel, "has %+v, although no restart or refused timestamp can make it uncertain", gap)
 		case gap.Reason == "lost" && c.lossTimes.overlaps(history.findNeighbours(gap.FromMs-errorMs, gap.ToMs+errorMs)):
 		case gap.Reason == "lost" && gap.IsUncertain && len(c.interruptions.ReplacedIndexes) > 0 &&

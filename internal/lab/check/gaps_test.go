@@ -34,6 +34,12 @@ func TestCheckerFindsMissingAndUnexplainedGaps(t *testing.T) {
 		"uncertain without a restart": {
 			damaged, Interruptions{StartIndexes: []uint32{0}}, []Gap{{1, 200, "lost", true}}, 1,
 		},
+		"uncertain before the first row": {
+			paused, Interruptions{StartIndexes: []uint32{0}}, []Gap{{-9000, 0, "no_data", true}}, 0,
+		},
+		"uncertain after the first row": {
+			paused, Interruptions{StartIndexes: []uint32{0}}, []Gap{{250, 9000, "no_data", true}}, 1,
+		},
 		"sample within a gap":         {damaged, Interruptions{}, []Gap{{1, 300, "lost", false}}, 1},
 		"pause":                       {paused, Interruptions{}, []Gap{{250, 9000, "no_data", false}}, 0},
 		"pause as lost":               {paused, Interruptions{}, []Gap{{250, 9000, "lost", false}}, 1},

@@ -48,7 +48,7 @@ func TestCleanRestartLeavesACertainGap(t *testing.T) {
 }
 
 // In this seed a disk returns to a closed copy, after a start that has written two rows without reaching shore.
-func TestRollbackToAClosedSpoolReadsAsDowntime(t *testing.T) {
+func TestRollbackToAClosedSpoolLeavesAnUncertainGap(t *testing.T) {
 	t.Parallel()
 	_, err := runStressed(t.Context(), newCombinationOptions(81003003, 51, addCleanStops))
 	expect.NoError(t, err)

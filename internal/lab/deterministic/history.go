@@ -289,7 +289,7 @@ func (d *deviceProcess) checkPartialHistory(site *twin.Site, stored *deviceHisto
 					sampleMs := gap.FromMs - device.Schema.Channels[index].Interval.Milliseconds()
 					return timeMs < gap.ToMs && (gap.FromMs <= timeMs || isSampled[sampleMs] && sampleMs < timeMs)
 				}
-				return isSampled[timeMs] || isOutOfOrder[timeMs] || d.interruptions.UntraceableTimes[timeMs] ||
+				return isSampled[timeMs] || isOutOfOrder[timeMs] ||
 					slices.ContainsFunc(stored.skipGaps[stream.Channel], containsTime)
 			})
 		}
@@ -345,8 +345,7 @@ func (u *subscriber) checkSkip(site *twin.Site, stream check.Stream, timeMs int6
 		return nil
 	}))
 	u.checker.CheckSkippedHistory(stream, afterMs, timeMs, func(timeMs int64) bool {
-		isUntraceable := device.interruptions.UntraceableTimes[timeMs]
-		return isUntraceable || slices.ContainsFunc(reported, func(gap history.Gap) bool {
+		return slices.ContainsFunc(reported, func(gap history.Gap) bool {
 			return gap.FromMs <= timeMs && timeMs < gap.ToMs
 		})
 	})

@@ -40,10 +40,6 @@ func (s faultSite) CopyShore(action string) (faults.DiskCopy, error) {
 		})
 		break
 	}
-	var acceptedRowCounts [][]int
-	for _, d := range s.devices {
-		acceptedRowCounts = append(acceptedRowCounts, d.listAcceptedRowCounts())
-	}
 	return newDiskCopy(func() {
 		if install == nil {
 			return
@@ -58,10 +54,6 @@ func (s faultSite) CopyShore(action string) (faults.DiskCopy, error) {
 			}
 		}
 		survivor.disk = disk
-		for index, d := range s.devices {
-			d.acceptedRowCounts = acceptedRowCounts[index]
-			d.markUntraceableRows()
-		}
 		s.rollbackCount++
 		s.checker.StartEpoch()
 	})
