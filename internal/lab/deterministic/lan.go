@@ -134,7 +134,7 @@ func (d *deviceProcess) receive(item *dialer) {
 	c.received = c.received[:0]
 	d.recordFailure(decodeMessages(&d.decoder, received, func(message lan.Message) {
 		hasFailed = hasFailed || d.selector.HandleMessage(d.getNow(), d.getWallMs(), c, message) != nil
-		if heartbeat, isHeartbeat := message.(*lan.Heartbeat); isHeartbeat {
+		if heartbeat, isHeartbeat := message.(*lan.Heartbeat); isHeartbeat && !hasFailed {
 			d.observeHeartbeat(heartbeat)
 		} else if offer, isOffer := message.(*lan.Revision); isOffer {
 			d.recordFailure(d.applyRevision(offer))
