@@ -10,13 +10,14 @@ In each case, two executions leave the same bytes on the device and on shore.
 | --- | --- | --- |
 | A power loss, or a crash on a disk that refuses every write | The device wrote a row that reached neither disk nor shore, or it did not. Damage to the marker of the last unsynced row looks the same. | `no_data`, `uncertain` |
 | A replaced or rolled-back spool | The former copy had unsent rows, or none. | `lost`, `uncertain` |
-| A spool that is rolled back to a cleanly closed copy, after starts that never reached shore | The device ran in between, or was off. | `no_data` |
+| A reboot, or a cleanly closed copy of the spool that returns after starts that never reached shore | The device ran in between, or was off. | `no_data`, `uncertain` |
+| The same with a snapshot that is [rolled back under a running host](../decisions/closed-spool.md#limits) | It is a restart of the program, or a rollback. | `no_data` |
 | A replaced spool whose rows' times hold the samples of another run | A destroyed row lay between two of those samples, or elsewhere in its extent (`TestStatementOmitsTheTimesWithinAnExtent`). | `lost`, `uncertain`, between all of them |
 | A replaced spool with a row whose channel list shore has only as a hash | The list had the channel, or another one in its place. Accepting a registration only after all its lists would delay live data, and a spool can have dropped them. | `lost`, `uncertain`, on every channel |
 | A restore, and a device that has not returned | It sent rows after the backup, or had stopped. | `uncertain`, and `lost` once it is removed |
 | A damaged row | It had a sample of a slow channel, or none. | `lost` on all channels of the lane |
 | Two copies of a disk that both ran, one without reaching shore | Either ran first, with a clock that was wrong by the difference. | Evaluated in the order of arrival, with marked repeats if the timestamps contradict that |
-| A device's disk is replaced before shore has heard of it, or together with all twins' disks | The former disk had rows, or did not exist. | `no_data` |
+| A device's disk is replaced before shore has heard of it, or together with all twins' disks | The former disk had rows, or did not exist. | `no_data`, `uncertain` |
 | A source whose clock leads, and that delivers late by as much | Its clock is right and it delivers at once. Charging the greatest lead seen would keep a repaired clock stale. | The age of its timestamp |
 | A timestamp that exceeds the limit of 2 s by less than the link's round trip | The whole round trip is the downlink's delay, and the timestamp is within the limit. | Accepted by the device |
 
@@ -32,10 +33,6 @@ channel list, and neither explains this one. Nor did it recur in 80 simulated mi
 200 ms, or in five more runs of that checker. The checker does take a restarted device's first row for such a one if the device has stamped it,
 because it expects that row up to 64 ms earlier than history has it.
 
-`audit -seed 1` with all profiles reports destroyed readings in a certain `no_data`. By its log of faults, all twins had started empty, and
-then one device's disk was replaced before shore had heard of it, and another returned to a cleanly closed copy. Both look like rows of the
-table above, which the audit does not excuse. It also reports the first 150 ms after a power loss in no gap, which is not traced.
-
 A live sample that has expired between two retained late ones leaves no gap if those are at most 1.5 intervals apart
 (`TestLiveSampleThatHasExpiredBetweenCloseLateOnesIsInAGap`, an expected failure). Once its frame is deleted, an execution without that sample leaves
 the same frames, so a fix needs another record. None of these was built:
@@ -46,21 +43,6 @@ the same frames, so a fix needs another record. None of these was built:
 | A mark wherever an expired span overlaps a late one | Every backfill of widened rows does, and would get a gap between all samples. |
 | The counts of the rollups | They tell that a window has lost samples, and not where. The window at each end of an outage has. |
 | The time of each such sample | It is exact, but keeps a key per sample beyond its retention, and needs each sample's origin in the rebuild of rollups. |
-
-Some seeds of `-run RandomFaults` are expected failures in `open_seeds_test.go`. Their causes are read from logs and
-code, and no fix has confirmed them.
-
-| Seed | What is known |
-| --- | --- |
-| 97000079 | Cluster time lags by 3 s and steps forward while a device is paused. The device then refuses a right timestamp as future, with a warning, so the reading goes to history only. Its new era seems to be unmapped yet, and `isFuture` adds no delay for the heartbeats that have waited. |
-| 98000000 of the clean stops' test | An extent of refused samples spans accepted rows, and damage takes rows of both kinds. The spool has only the count of the refused ones, so it reports a loss of refused samples at the accepted rows too. That gap lies between samples that lack nothing. It is uncertain, but the checker allows such a one only in a flood. An exact answer needs the indexes of the refused rows. |
-| 602662 of the alarms' test, in a few timings | Damage takes two rows between one that is dated an hour back and a right one. Their times can be any in that hour, so an uncertain `lost` gap lies between every two samples of the earlier runs. Setting `HasAcceptedSamples` for a range that spans an earlier run passed 21 timings and the ledger's tests. It was not kept: after a small step, it would hide lost rows among that run's regular samples. It also changes what `Apply` archives. `TestDamagedRowsAcrossAClockStepSplitNoSamplesOfAnEarlierRun` shows it. |
-
-Seed 12 of `TestOperatorsUnderRandomFaults` has no `lost` gap for one destroyed row, written within 50 ms of a change of the channel list. Before it come a step of the
-device's clock, a rollback of its disk and a recovery, and the spool is damaged twice. One timing of 100 fails, and none of 100 with d63a2c44, which does not tell whether it is new. It is not traced.
-
-Seed 99000002 of `TestCapacitiesWithPowerLossesUnderRandomFaults` has uncertain `lost` gaps between samples that lack nothing. It is not
-traced. It also fails if the spool keeps no dropped run, or 1,024 of them.
 
 Fresh seeds still fail in about one of 300 runs: on the last code, one of the 369 runs of 100 seeds did.
 
@@ -79,6 +61,7 @@ many failures per CPU second as the other random tests.
 | If a run's first live frame overtakes the statement of the rows that it skips, those read as `no_data` until it arrives if they precede both the previous run's last timestamp and the minute before the frame. | Nothing else limits their times, and all gaps of the device would read as `pending` at each start. Waiting for the statement would delay live data by a round trip. |
 | A `pending` gap is an upper bound under decimation. | Exact times would cost the bytes that decimation saves. |
 | A `lost` gap is wider than its rows, and uncertain, if a spool file has more than 16 runs of timestamps or the spool more than 64 unreported losses. | The device joins the closest extents. |
+| If damage takes both an accepted and a refused row of an extent in which they alternate more than 8 times, an uncertain `lost` gap can lie between refused samples that lack nothing. | Each progress record has the extents, so their size is limited. |
 | After a rollback of a disk, shore can take a run of the other copy for an ancestor, if a restore has made it forget the runs that the spool has dropped. Uncertain `lost` gaps can then lie between that run's saved rows. | The spool forgets a dropped run once shore has accepted a later one. Keeping all would grow each progress record for ever. |
 | An as-of time can move back if a restore sets cluster time back, a device has lost its disk, and no witness is left. | No process, disk or clock then knows the times that were served; see [the floor](../decisions/as-of-floor.md). |
 | After a restore, a device with a replaced disk has no live value with a timestamp up to 2 s after the restore. | Only the former disk knew which as-of times were served. |
@@ -93,13 +76,10 @@ Seeds 2202, 5503 and 7102 were run again on eb118ea.
 | Destroyed rows are in no gap after an overflow and list edits (5503) | The unknown stream above: all twins were wiped, and the spool had dropped the lists. The audit also reads by wildcard, which omits a former channel without rows. |
 | Destroyed rows are in no gap after an overflow (7102) | [A bug](../bugs/rows/overtaken-frame-hides-lost-rows.md). |
 | A subrange has other reasons than the whole | It was seen before [this fix](../bugs/rows/subrange-reads-saved-rows-as-lost.md), and not in eight runs since, four of them mostly of overflowing devices. |
-| Rows that the rollback of a device's disk has destroyed are in certain `no_data` gaps, or in none (71 to 73 with 50 to 60 devices, and 4417 with 16) | Not traced. It resembles the rollback to a cleanly closed copy in the first table. |
 | A row that the disk refused counts as saved | No bug: `RowsSaved` includes the rows among `RowsLost`, and history had a `lost` gap. |
 
 ## Leads that were only read
 
-- After a failed sync, `rewriteFile` stops at an unreadable block, so later rows of that file can stay undurable. A power loss then
-  takes them, and a reader reports them as lost. It takes a disk that fails in two ways at once.
 - A late acknowledgement can no longer widen cluster time below a round trip of 1 ms, because `clock.Interval` is not truncated to
   milliseconds. A step begins a new era, which replaces the interval, so no delay masks it.
 - Two sightings in [audit.md](../measurements/audit.md) cannot be repeated: seeds 951229 and 950232 now draw other scenarios, and the ledger of the

@@ -1,19 +1,13 @@
 package deterministic
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
 
-	"twinsync.example/twinsync/internal/edge/session"
 	"twinsync.example/twinsync/internal/lab/workload"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
-
-// With wallClockFloorSeed, wall clocks that are 45 s ahead set the as-of floor after a restore, so a device refuses
-// right timestamps (journal/open/cluster.md).
-const wallClockFloorSeed = 24
 
 // Odd seeds have tight bounds on a slow link, so that frames are widened and have coarse flags.
 func TestHeldFlagsUnderRandomFaults(t *testing.T) {
@@ -30,10 +24,6 @@ func TestHeldFlagsUnderRandomFaults(t *testing.T) {
 				options.Scenario.Link.RateKbps = 60
 			}
 			_, err := runStressed(t.Context(), options)
-			if seed == wallClockFloorSeed {
-				expect.Failure(t, errors.Is(err, session.ErrTimestampBackward), "%.600v", err)
-				return
-			}
 			expect.NoError(t, err)
 		})
 	}

@@ -11,14 +11,16 @@ import (
 
 func TestOperatorsUnderRandomFaults(t *testing.T) {
 	for offset := range (*seedCount + 5) / 6 {
-		if seed := *firstSeed + offset; seed != openOperatorSeed {
-			runAlarmSeed(t, seed, addOperators)
-		}
+		runAlarmSeed(t, *firstSeed+offset, addOperators)
 	}
 }
 
-// openOperatorSeed runs as an expected failure in open_seeds_test.go.
-const openOperatorSeed = 12
+// Damage takes the first row of a start that has a clock of its own, so no neighbour gives a lower limit of its time.
+func TestDamagedRowAtAChangeOfTheChannelListIsInALostGap(t *testing.T) {
+	t.Parallel()
+	_, err := runStressed(t.Context(), newAlarmOptions(12, addOperators))
+	expect.NoError(t, err)
+}
 
 func addOperators(options *Options) {
 	addDeviceActions(options)

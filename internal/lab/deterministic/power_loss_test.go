@@ -72,3 +72,10 @@ func TestRollbackAfterTheLastRowLeavesNoPendingGap(t *testing.T) {
 	_, err := runStressed(t.Context(), Options{Workload: farm, Scenario: scenario})
 	expect.NoError(t, err)
 }
+
+// The ledger has more finished ranges than it keeps, and one of them follows pending rows of its run.
+func TestPowerLossesInAnOutageLeaveNoLostGapBetweenSavedRows(t *testing.T) {
+	t.Parallel()
+	_, err := runStressed(t.Context(), newPowerLossOptions(99000002))
+	expect.NoError(t, err)
+}

@@ -48,3 +48,12 @@ func TestDamagedRowAtAClockStepMarksNoOtherGapAsLost(t *testing.T) {
 	_, err := runStressed(t.Context(), newCombinationOptions(8000101, 14, addFade))
 	expect.NoError(t, err)
 }
+
+// Damage takes accepted rows among the rows of a refused extent, and refused ones.
+func TestDamagedAcceptedRowsAmongRefusedOnesLeaveNoOtherLostGap(t *testing.T) {
+	t.Parallel()
+	options := newAlarmOptions(98000000, addSortedCleanStops)
+	options.Seed = 98000003 // These faults showed the bug in about one timing of five.
+	_, err := runStressed(t.Context(), options)
+	expect.NoError(t, err)
+}
