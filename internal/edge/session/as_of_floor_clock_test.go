@@ -38,7 +38,8 @@ func TestP4DeviceThatFollowedClocksAheadIsLiveOnceThatTimeHasPassed(t *testing.T
 // Both wall clocks are 45 s ahead at the first mapping, and then only 5 s.
 func TestWallClockThatStepsBackLowersItsAsOfFloor(t *testing.T) {
 	s := newHarness(t, 1).sender
-	s.setback.followsRollback, s.dispute = true, clockMismatch{errorMs: -5000, restsOnWallClocks: true, usesTimeline: true}
+	s.setback.followsRollback = true
+	s.dispute = clockMismatch{errorMs: -5000, restsOnWallClocks: true, usesTimeline: true}
 	s.observeSetback(0, epochMs+45_000, 0, mappingChange{isFirst: true})
 	expect.Equal(t, "floor", s.getAsOfFloorMs(), epochMs+47_000)
 	s.observeSetback(10*time.Second, epochMs+15_000, 0, mappingChange{})

@@ -278,7 +278,8 @@ func TestHeartbeatOfANewEraThatWaitedMakesNoRightTimestampFuture(t *testing.T) {
 	line := newTimeline(0, trueStartMs)
 	observe := func(now, sentAt time.Duration, lagMs int64, era clock.Era) {
 		line.observeHeartbeat(now, trueStartMs+now.Milliseconds(), &lan.Heartbeat{
-			ClusterTimeLowerMs: trueStartMs + sentAt.Milliseconds() - lagMs, Era: era, DeviceTimeMs: sentAt.Milliseconds(),
+			ClusterTimeLowerMs: trueStartMs + sentAt.Milliseconds() - lagMs, Era: era,
+			DeviceTimeMs: sentAt.Milliseconds(),
 		})
 	}
 	observe(time.Second, time.Second, 5000, 1)

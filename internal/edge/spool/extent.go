@@ -94,8 +94,9 @@ func (e *extent) addEmptyRows(index uint64) {
 	}
 	e.emptyRows = append(slices.Clip(e.emptyRows), added)
 	if len(e.emptyRows) > maxEmptyRangeCount {
-		shortest := slices.MinFunc(e.emptyRows, func(a, b rangeset.Range) int { return cmp.Compare(a.Count(), b.Count()) })
-		e.emptyRows.Remove(shortest)
+		e.emptyRows.Remove(slices.MinFunc(e.emptyRows, func(a, b rangeset.Range) int {
+			return cmp.Compare(a.Count(), b.Count())
+		}))
 	}
 }
 

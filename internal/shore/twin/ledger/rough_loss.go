@@ -13,7 +13,9 @@ func (c *channelRows) appendRoughLoss(
 ) []history.MissingTimes {
 	spanMs := int64(min(rows.Count(), maxRoughRowCount)) * protocol.MaxExtentDistanceMs
 	if c.lacksLowerLimit(extent, rows) {
-		earlier := history.MissingTimes{FirstMs: c.previousRunMs + 1, LastMs: extent.MinMs - 1, HasAcceptedSamples: true}
+		earlier := history.MissingTimes{
+			FirstMs: c.previousRunMs + 1, LastMs: extent.MinMs - 1, HasAcceptedSamples: true,
+		}
 		if c.previousRunMs == 0 || earlier.FirstMs > earlier.LastMs {
 			earlier.FirstMs = extent.MinMs - spanMs
 		}
