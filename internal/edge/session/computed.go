@@ -29,7 +29,7 @@ type computedChannels struct {
 	// the list come and go.
 	minWidth, maxWidth int
 	// repeated holds, by channel, the newest sample that was skipped because an earlier session has it, or the
-	// result of such samples.
+	// result of such samples. It also holds those of restoreSlowInputs.
 	repeated []expression.Sample
 	// The other fields are reused.
 	view      sampleView
@@ -227,8 +227,9 @@ func (s *Sender) refreshQueue(q *sampleQueue) {
 	}
 	q.current.Sample = expression.Sample{TimeMs: latest.timeMs, QualifiedValue: latest.getValue()}
 	// The end of an earlier scope discards the value of latest, and keeps its time.
-	if q.current.isRestored = false; repeated.TimeMs > latest.timeMs ||
-		repeated.TimeMs == latest.timeMs && repeated.Quality != schema.Absent && latest.quality == schema.Absent {
+	q.current.isRestored, q.current.isRepeated = false, repeated.TimeMs > latest.timeMs ||
+		repeated.TimeMs == latest.timeMs && repeated.Quality != schema.Absent && latest.quality == schema.Absent
+	if q.current.isRepeated {
 		q.current.Sample, q.current.scanMs, q.current.source = *repeated, repeated.TimeMs, callerTime
 	} else if latest.isCallerTime {
 		q.current.source = callerTime

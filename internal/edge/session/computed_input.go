@@ -27,8 +27,8 @@ type queuedSample struct {
 	expression.Sample
 	source timeSource
 	// isRegular means that spacingMs is within a third of the previous sample's. isRestored means that an earlier start
-	// has written the sample.
-	isRegular, isRestored bool
+	// has written the sample, and isRepeated that it is from computedChannels.repeated.
+	isRegular, isRestored, isRepeated bool
 	// scanMs is TimeMs, or for a result the time of its newest input. spacingMs is the time since the previous sample,
 	// and delayMs the age at arrivedAt.
 	scanMs, spacingMs, delayMs int64
@@ -154,6 +154,9 @@ func (i *computedInput) isInLockstep(timeMs int64, scanCount int) bool {
 
 // precedesDowntime reports whether an earlier start has written current, and samples between it and scan can be lost.
 func (i *computedInput) precedesDowntime(scan *inputScan) bool {
+	if i.current.isRepeated && i.current.Quality == schema.Held {
+		return scan.timeMs >= i.current.TimeMs+i.intervalMs
+	}
 	return i.current.isRestored && !scan.first.isRestored && (len(i.pending) == 0 || !i.pending[0].isRestored)
 }
 

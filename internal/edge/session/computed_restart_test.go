@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -44,4 +45,26 @@ func TestRepeatedSampleCountsAfterTheEndOfItsEarlierScope(t *testing.T) {
 	h.check(h.writeScan(inputSample{timeMs: 900, value: 9}))
 	h.sender.FlushComputed(h.now)
 	expect.Equal(t, "c0", h.listComputed(0), []string{"100 good 3", "900 held 7"})
+}
+
+// b is sent once and not repeated. The second start has another channel list.
+func TestSlowInputCountsAfterARestartUntilItsNextSampleIsDue(t *testing.T) {
+	for lastScanMs, expected := range map[int64][]string{
+		100: {"900 no_data", "60100 no_data"}, 500: {"900 held 5", "60100 no_data"},
+	} {
+		h := newComputingHarness(t, "a - c1", "b * 2")
+		channels := slices.Clone(h.sender.spool.Schema().Channels)
+		channels[1].Interval = time.Minute
+		h.start(channels)
+		h.check(h.writeScan(inputSample{timeMs: 100, channel: 1, value: 2}, inputSample{timeMs: lastScanMs, value: 5}))
+		h.sender.FlushComputed(h.now)
+		h.start(append(channels, schema.Channel{Name: "added", Expression: "a"}))
+		h.now += time.Minute
+		for _, timeMs := range []int64{900, 60_100} {
+			h.check(h.writeScan(inputSample{timeMs: timeMs, value: 9}))
+			h.sender.FlushComputed(h.now)
+		}
+		results := h.listComputed(0)
+		expect.Equal(t, "the last results of c0", results[len(results)-2:], expected)
+	}
 }

@@ -65,6 +65,38 @@ func (s *Sender) restorePendingScans(now time.Duration) {
 	}
 }
 
+// restoreSlowInputs lets the last sample of an earlier start count until its Interval has passed. It is held, because a
+// change in the downtime can be lost.
+func (s *Sender) restoreSlowInputs() {
+	if !s.hasEarlierRuns() {
+		return
+	}
+	for _, sample := range s.spool.ListSamplesWithinInterval(s.computed.inputs) {
+		if sample.Quality.IsGood() && !s.sharesLastScan(sample.Channel, sample.TimeMs) {
+			repeated := &s.computed.repeated[sample.Channel]
+			repeated.TimeMs, repeated.Quality, repeated.Value = sample.TimeMs, schema.Held, sample.Value
+		}
+	}
+	s.evaluateRepeatedInputs()
+}
+
+// sharesLastScan reports whether an output's last scan has the sample of channel at timeMs and another input. The two
+// can change together, and their first samples after the restart must not be paired with older ones.
+func (s *Sender) sharesLastScan(channel int, timeMs int64) bool {
+	for position := range s.computed.outputs {
+		inputs, newestMs := s.computed.outputs[position].Inputs, int64(0)
+		for _, other := range inputs {
+			if other != channel {
+				newestMs = max(newestMs, s.GetNewestTimeMs(other))
+			}
+		}
+		if slices.Contains(inputs, channel) && getMagnitude(newestMs-timeMs) < maxScanSpreadMs {
+			return true
+		}
+	}
+	return false
+}
+
 // convertStoredSamples returns those of stored that follow resultMs, and replayedSampleCount before them.
 func convertStoredSamples(now time.Duration, stored []spool.StoredSample, resultMs int64) (samples []queuedSample) {
 	start := sort.Search(len(stored), func(index int) bool { return stored[index].TimeMs > resultMs })

@@ -154,6 +154,7 @@ func New(options Options, now time.Duration, wallMs int64) *Sender {
 	s.loadEarlierSamples()
 	s.setComputedChannels()
 	s.restorePendingScans(now)
+	s.restoreSlowInputs()
 	return s
 }
 

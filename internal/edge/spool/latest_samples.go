@@ -8,7 +8,7 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// maxLatestSearchBytes limits what ListLatestSamples reads, because a start waits for it.
+// maxLatestSearchBytes limits what a search for samples reads, because a start waits for it.
 const maxLatestSearchBytes = 32 << 20
 
 // eraRows states that the Row.LeadMs of the rows from startIndex on refer to the cluster time of era.
@@ -38,6 +38,7 @@ type LatestSample struct {
 	Index, RefusedIndex uint64
 	RunNumber           uint64
 	Scope               uint32
+	isProvisional       bool
 }
 
 // ListLatestSamples returns, by ascending Index, the last accepted samples that are pending and of a known age. It
@@ -78,8 +79,46 @@ func (s *Spool) ListLatestSamples() (samples []LatestSample) {
 	return samples
 }
 
+// ListSamplesWithinInterval returns the last sample of each of channels that the last row follows by less than its
+// Interval. It omits one that a refused or missing row can have superseded, or whose meaning has changed.
+func (s *Spool) ListSamplesWithinInterval(channels []int) (samples []LatestSample) {
+	current := s.Schema().Channels
+	channels = slices.DeleteFunc(slices.Clone(channels), func(index int) bool { return current[index].Interval == 0 })
+	var readBytes, newestMs int64
+	for _, f := range slices.Backward(s.log.files) {
+		if f.rows.Count() == 0 {
+			continue
+		}
+		if len(channels) == 0 || readBytes >= maxLatestSearchBytes {
+			break
+		}
+		last, isIntact := s.log.readLatestSamples(f)
+		if !isIntact {
+			break
+		}
+		minMs, lastMs, hasTimes := getAcceptedTimes(f.extents)
+		readBytes, newestMs = readBytes+f.size, cmp.Or(newestMs, lastMs)
+		channels = slices.DeleteFunc(channels, func(channel int) (isDecided bool) {
+			former, isListed := f.schema.FindChannel(current[channel].Name)
+			if !isListed || !current[channel].CanHoldValueOf(&f.schema.Channels[former]) ||
+				last[former].RefusedIndex != 0 || last[former].isProvisional {
+				return true
+			}
+			sample, oldestMs := last[former], newestMs-current[channel].Interval.Milliseconds()
+			if sample.Channel = channel; sample.Quality != schema.Absent && sample.TimeMs > oldestMs {
+				samples = append(samples, sample)
+			}
+			return sample.Quality != schema.Absent || hasTimes && minMs <= oldestMs
+		})
+	}
+	return samples
+}
+
 // readLatestSamples returns an element per channel of f, and whether none of the rows of f is missing.
 func (l *rowLog) readLatestSamples(f *file) (samples []LatestSample, isIntact bool) {
+	if f.schema == nil {
+		return nil, false
+	}
 	samples, rowCount := make([]LatestSample, len(f.schema.Channels)), uint64(0)
 	for index, row := range l.readRows(f) {
 		rowCount++
@@ -93,7 +132,7 @@ func (l *rowLog) readLatestSamples(f *file) (samples []LatestSample, isIntact bo
 				samples[channel] = LatestSample{
 					QualifiedValue: schema.QualifiedValue{Quality: quality, Value: row.Values[channel]},
 					TimeMs:         row.TimeMs, LeadMs: row.LeadMs,
-					Index: index, RunNumber: f.run.Number, Scope: f.scope,
+					Index: index, RunNumber: f.run.Number, Scope: f.scope, isProvisional: row.Provisional,
 				}
 			}
 		}

@@ -10,4 +10,4 @@
 
 **Test:** `TestRepeatedSampleOfASlowInputCountsAfterARestart`.
 
-**Cost:** None. A source that does not repeat the sample still gives `no_data` until its next one.
+**Cost:** None. A source that does not repeat the sample needed [another fix](../rows/clients-restart-forgets-unretained-slow-input.md).
