@@ -774,8 +774,8 @@ verdict rests on the diff alone. The reviewer wrote the one correction, which ha
 | d49378f0 | One loaded replica must change no step in 2 minutes, instead of decimating nothing after 10 s. | Too lenient. | Stricter, by reading. |
 | 8ff63f20 | The expected failure of an old disk after a recovery must pass, and its set-up chooses the second voter. | No. | Stricter, by reading: the same faults, and it also checks the reason and the convergence. |
 | 259f636a, 005d04eb | A second test of such sequences has the former 2,147,483,647, with seeds 7 and 19 as expected failures. | See the previous row. | As strict as before e3a55f90, by reading: each of the two may fail in one named window only, and all other seeds must pass. |
-| c0506320 | Seed 24 of `TestHeldFlagsUnderRandomFaults` is an expected failure. | No: the product [fails it](open/cluster.md#wrong-wall-clocks-set-a-floor-after-a-restore). | Not reviewed. The seed stays, and must fail with that error. |
-| After c0506320 | Seed 12 of `TestOperatorsUnderRandomFaults` moves to the expected failures. | No: the product [fails it](open/rows.md#open). | Not reviewed. It has the same options, and may fail with that kind of violation only. |
+| c0506320 | Seed 24 of `TestHeldFlagsUnderRandomFaults` is an expected failure. | No: the product [fails it](open/cluster.md#wrong-wall-clocks-set-a-floor-after-a-restore). | Another independent review, by reading: the faults were the same, and any other error failed. Since 4b12d2fa the seed must pass. |
+| 52f002d1 | Seed 12 of `TestOperatorsUnderRandomFaults` moves to the expected failures. | No: the product [fails it](open/rows.md#open). | Another independent review, by reading: it had the same options, and could fail with that kind of violation only. Since 4b12d2fa it must pass. |
 | c28f4397, 2307d8da, e3a55f90, 50daa850, 1876d382, aaa6ba08 | Expected failures must pass, and some move. | No. | Stricter, by reading: they keep their inputs, and the limit of 70 s for `low` becomes 60 s. |
 | 69b78325, 70932501, 3404f2ea, 21516e0c, a30e6738, d6216333 | Nine fixed reproductions, and their libraries, leave CI. | No. | Each passes with e6fb91e1. CI has only their Go tests now. |
 | 1ca2b145 | Two tests leave with the design that they tested. | No. | By reading, d63a2c44 had neither. |
@@ -783,3 +783,11 @@ verdict rests on the diff alone. The reviewer wrote the one correction, which ha
 | bba261c2, e0e93947 | The test of disputes in Sparkplug gains late changes. | No. | Stricter, by reading. |
 | 3d4a2273, 87d7cdc2, f837af43, 6975642d, 3e9efe9d, 28ff7b54, c4e649ce, 0c135a5e, 5bd5dcbf | Fixtures gain options that are off by default, follow new signatures, or move lines into helpers. | No. | As strict, by reading. |
 | cd198293, 3197b7ff, a0fd995e, 5b0f7a95, 5c8b725f | Lines are wrapped. | No. | As strict, by reading. |
+
+## Changes after 52f002d1
+
+| Commit | Change | Was the old test wrong? | Review |
+| --- | --- | --- | --- |
+| 645687bf | The checker accepts an uncertain `no_data` gap that starts before a device's first row, and ends within one gap threshold of it. It no longer excuses the rows that a closed copy has undone, nor does the audit those of a wiped device after an empty start. | Yes: it required a certain gap where no node can know whether another disk had rows, and accepted certain gaps over destroyed rows. | An independent, model-made review, by reading: stricter in sum. The new case matters only without refused timestamps, where the first row is the earliest. |
+| 83beec67 | The simulation counts only the heartbeats that a device has handled, and not those that it discards with a failed connection. | Yes: in seed 97000079 it required knowledge of a step that had never reached the device. | The same review accepted it by reading. A planted device that keeps a lagging bound after it has handled the step fails seed 25, of 120. |
+| 30c8793b, 7fedfa7f | Unit tests expect an interrupted parent after a reboot, an uncertain gap before the first registration, and an exact loss among up to 8 ranges of accepted rows. | They stated the former answers. | Not reviewed. They are no fault tests, and keep their other cases. |
