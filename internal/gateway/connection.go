@@ -15,8 +15,7 @@ import (
 )
 
 const (
-	// maxConnectionCount limits the device connections, standbys included, and separately the handshakes.
-	maxConnectionCount = 16384
+	maxConnectionCount = lan.MaxConnectionCount
 	// maxConnectionsPerDevice keeps one credential from using up maxConnectionCount.
 	maxConnectionsPerDevice = 64
 	// handshakeTimeout allows for a whole site that connects at once.

@@ -48,7 +48,7 @@ func (r *renderer) checkAlarmRules(site *Site) error {
 		}
 	}
 	var problems []error
-	if err := alarm.CheckGuards(rules, devices); err != nil {
+	if err := alarm.CheckLimits(rules, devices); err != nil {
 		problems = append(problems, fmt.Errorf("site %q: %w", site.Name, err))
 	}
 	for index, reach := range reaches {

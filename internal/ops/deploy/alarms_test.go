@@ -189,3 +189,22 @@ func TestApplyRefusesAWildcardThatMatchesOnlyExpressionRules(t *testing.T) {
 			[]bool{isRefused, isRefused})
 	}
 }
+
+func TestApplyRefusesASiteBeyondItsLimits(t *testing.T) {
+	listItems := func(format string, count int) string {
+		var items strings.Builder
+		for index := range count {
+			fmt.Fprintf(&items, format+", ", index)
+		}
+		return items.String()
+	}
+	directory := expect.Must(createDeployment(t, channelList))
+	path := filepath.Join(directory, PlanName)
+	editFile(t, path, "names: [", "names: ["+listItems("d%d", 250))
+	editFile(t, path, "  link_kbps:",
+		"  alarms: ["+listItems("{name: r%d, condition: rotor_speed > 1}", 2000)+"]\n  link_kbps:")
+	_, err := Apply(directory, nil)
+	expectText(t, fmt.Sprint(err), "at most 500000 alarms")
+	_, err = prepareEdit(t, nil, "names: [", "names: ["+listItems("d%d", 16383))
+	expectText(t, fmt.Sprint(err), "devices has 16385 names")
+}

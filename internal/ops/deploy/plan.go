@@ -14,6 +14,7 @@ import (
 
 	"twinsync.example/twinsync/internal/edge/spool"
 	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/schema/label"
@@ -228,7 +229,7 @@ func (p *Plan) checkTwinPorts() error {
 
 func (s *Site) complete(directory string) error {
 	var problems []error
-	names := nameSet{}
+	names, deviceCount := nameSet{}, 0
 	if count := len(s.Gateways); count < 1 || count > 2 {
 		problems = append(problems, fmt.Errorf("gateways has %d nodes; expected 1 or 2", count))
 	}
@@ -245,6 +246,11 @@ func (s *Site) complete(directory string) error {
 		for _, name := range group.Names {
 			problems = append(problems, names.add("device", name))
 		}
+		deviceCount += len(group.Names)
+	}
+	if deviceCount > lan.MaxConnectionCount {
+		problems = append(problems, fmt.Errorf("devices has %d names, and a gateway accepts %d; divide the site",
+			deviceCount, lan.MaxConnectionCount))
 	}
 	return errors.Join(problems...)
 }

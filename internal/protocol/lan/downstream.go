@@ -22,6 +22,9 @@ const (
 // MaxDuration limits the durations in messages.
 const MaxDuration = time.Hour
 
+// MaxConnectionCount limits a gateway's device connections, standbys included, and separately its handshakes.
+const MaxConnectionCount = 16384
+
 // Allocation is the gateway's decision for one lane of one device.
 type Allocation struct {
 	// Step applies to every row that is not yet encoded.

@@ -58,7 +58,7 @@ func (n *Node) GetNewestGeneration() uint64 {
 	return generation
 }
 
-// IsCutOff reports whether a revision can have been committed of which neither this node nor a peer that it hears knows.
+// IsCutOff reports whether a committed revision can be unknown to this node and to each peer that it hears.
 func (n *Node) IsCutOff() bool {
 	heardCount := 0
 	for _, node := range n.topology.Nodes {

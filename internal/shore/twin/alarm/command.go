@@ -129,7 +129,7 @@ func (e *Engine) changeRules(host Host, change *ruleChange, nowMs int64) (stream
 		return 0, err
 	}
 	devices := host.ListDevices()
-	// CheckGuards has passed a plan before it was written, and schema.MaxSentGuardCount leaves room for jobs' guards.
+	// CheckLimits has passed a plan before it was written, and schema.MaxSentGuardCount leaves room for jobs' guards.
 	if !change.isPlan && len(change.rules) > 0 {
 		rules := e.newRuleSet(byName)
 		if err := cmp.Or(e.checkLimits(host, &rules, devices), e.checkUnits(&rules, devices)); err != nil {
@@ -237,32 +237,33 @@ func (e *Engine) checkLimits(host Host, rules *ruleSet, devices []DeviceInfo) er
 		return fmt.Errorf("%w: a site has at most %d alarm rules, %d of them with a device wildcard", ErrLimit,
 			maxRuleCount, maxWildcardRuleCount)
 	}
-	pointCount := 0
-	isChanged := func(r *rule) bool { return e.rules.byName[r.Name] != r }
-	for _, info := range devices {
-		matches := rules.listMatches(info.Name, info.Schema)
-		pointCount += len(matches)
-		if pointCount > maxPointCount {
-			return fmt.Errorf("%w: a site's rules define at most %d alarms", ErrLimit, maxPointCount)
-		}
-		err := checkDeviceGuards(&info, matches, isChanged, host.GetStreams(info.Name).ListManualGuards)
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return rules.checkLimits(devices, func(r *rule) bool { return e.rules.byName[r.Name] != r },
+		func(device, channel string) []float64 { return host.GetStreams(device).ListManualGuards(channel) })
 }
 
-// CheckGuards refuses planned rules that need more guards than a stream of devices can have.
-func CheckGuards(definitions []*alarmrule.Compiled, devices []DeviceInfo) error {
+// CheckLimits refuses planned rules that define too many alarms or guards on devices.
+func CheckLimits(definitions []*alarmrule.Compiled, devices []DeviceInfo) error {
 	byName := map[string]*rule{}
 	for _, definition := range definitions {
 		byName[definition.Name] = &rule{Compiled: definition}
 	}
 	rules := newRuleSet(byName)
+	return rules.checkLimits(devices, func(*rule) bool { return true }, func(_, _ string) []float64 { return nil })
+}
+
+func (s *ruleSet) checkLimits(
+	devices []DeviceInfo, isChanged func(*rule) bool, listManualGuards func(device, channel string) []float64,
+) error {
+	pointCount := 0
 	for _, info := range devices {
-		err := checkDeviceGuards(&info, rules.listMatches(info.Name, info.Schema), func(*rule) bool { return true },
-			func(string) []float64 { return nil })
+		matches := s.listMatches(info.Name, info.Schema)
+		pointCount += len(matches)
+		if pointCount > maxPointCount {
+			return fmt.Errorf("%w: a site's rules define at most %d alarms", ErrLimit, maxPointCount)
+		}
+		err := checkDeviceGuards(&info, matches, isChanged, func(channel string) []float64 {
+			return listManualGuards(info.Name, channel)
+		})
 		if err != nil {
 			return err
 		}
