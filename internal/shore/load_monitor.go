@@ -2,7 +2,6 @@ package shore
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -46,8 +45,10 @@ type siteController struct {
 
 type siteLoad struct {
 	link.Load
-	// gateways names those that can parse it.
-	gateways []string
+	// reportTimes holds the monotonic time at which each gateway has last reported that it can parse the load.
+	reportTimes map[string]time.Duration
+	// isCapabilityActive means that no gateway can have returned to an older release since.
+	isCapabilityActive bool
 }
 
 // monitorLoad runs until ctx ends.
@@ -55,7 +56,7 @@ func (n *Node) monitorLoad(ctx context.Context) {
 	for m := &n.load; clock.Sleep(ctx, load.Interval); {
 		now, current := clock.Now(), n.directory.Load()
 		m.updateControllers(now, current)
-		m.publishLoads(current)
+		m.publishLoads(now, current)
 		level := m.controller.GetLevel()
 		if level > link.StageStopBackfill.GetStart() {
 			n.Cluster.ReportOverload()
@@ -90,16 +91,21 @@ func (m *loadMonitor) updateControllers(now time.Duration, current *directory) {
 	m.areSitesSaturated.Store(areSitesSaturated)
 }
 
-func (m *loadMonitor) publishLoads(current *directory) {
+func (m *loadMonitor) publishLoads(now time.Duration, current *directory) {
 	nodeLevel := m.controller.GetLevel()
 	m.background.SetShare(max(nodeLevel.GetBackfillShare(), minBackgroundShare))
 	m.historyReads.SetShare(max(1-nodeLevel.GetProgress(link.StageStopBackfill), minHistoryReadShare))
 	loads := map[string]siteLoad{}
 	for site, controller := range m.siteControllers {
 		if level, group := max(nodeLevel, controller.GetLevel()), current.groups[site]; level > 0 {
+			state, reportTimes := getMachine(group).Twin, map[string]time.Duration{}
+			nowMs, _ := group.NowMs()
+			for gateway, timeMs := range state.GetSupportTimes(capability.LoadLevels) {
+				reportTimes[gateway] = now - time.Duration(nowMs-timeMs)*time.Millisecond
+			}
 			loads[site] = siteLoad{
-				link.Load{Level: level, IsLate: group.GetSummary().IsLate},
-				getMachine(group).Twin.ListSupportingGateways(capability.LoadLevels),
+				link.Load{Level: level, IsLate: group.GetSummary().IsLate}, reportTimes,
+				state.GetGatewayCapabilities().Has(capability.LoadLevels),
 			}
 		}
 	}
@@ -107,9 +113,10 @@ func (m *loadMonitor) publishLoads(current *directory) {
 }
 
 // getLoad is dtls.ListenerOptions.GetLoad.
-func (m *loadMonitor) getLoad(site, gateway string) link.Load {
+func (m *loadMonitor) getLoad(site, gateway string, startTime time.Duration) link.Load {
 	if loads := m.loadsBySite.Load(); loads != nil {
-		if item := (*loads)[site]; slices.Contains(item.gateways, gateway) {
+		item := (*loads)[site]
+		if reportTime, found := item.reportTimes[gateway]; found && (item.isCapabilityActive || reportTime > startTime) {
 			return item.Load
 		}
 	}

@@ -59,8 +59,8 @@ type ListenerOptions struct {
 	GetRevision func() uint64
 	// GetGatewayCapabilities, which may be nil, returns Placement.Capabilities.
 	GetGatewayCapabilities func(site string) capability.Set
-	// GetLoad, which may be nil, returns link.ReplicaState.Load for one gateway.
-	GetLoad func(site, gateway string) link.Load
+	// GetLoad, which may be nil, returns link.ReplicaState.Load for a gateway's session of the monotonic startTime.
+	GetLoad func(site, gateway string, startTime time.Duration) link.Load
 	// ObserveGatewayTime, which may be nil, receives what a gateway passes to SendGatewayTime.
 	ObserveGatewayTime func(timeMs int64)
 	Logger             *slog.Logger
@@ -81,6 +81,7 @@ type Listener struct {
 }
 
 type shoreSession struct {
+	startTime  time.Duration
 	connection *Connection
 	mutex      sync.Mutex
 	receiver   receive.Receiver
@@ -222,7 +223,7 @@ func (l *Listener) acceptGateways() {
 
 func (l *Listener) serveGateway(connection *Connection) {
 	defer context.AfterFunc(l.ctx, connection.Close)()
-	session := &shoreSession{connection: connection}
+	session := &shoreSession{connection: connection, startTime: clock.Now()}
 	l.addSession(session)
 	defer l.removeSession(session)
 	announcer := placementAnnouncer{checkTime: clock.Now() - placementInterval}
@@ -319,7 +320,7 @@ func (l *Listener) pollSession(session *shoreSession) {
 	}
 	state := site.GetState()
 	if peer := session.connection.Peer; l.options.GetLoad != nil {
-		state.Load = l.options.GetLoad(peer.Site, peer.Node)
+		state.Load = l.options.GetLoad(peer.Site, peer.Node, session.startTime)
 	}
 	session.mutex.Lock()
 	defer session.mutex.Unlock()

@@ -44,14 +44,21 @@ func (s *sharedState) GetGatewayCapabilities() capability.Set {
 	return capability.Set(s.gatewayCapabilities.Load())
 }
 
-// ListSupportingGateways names the gateways whose last report since the start of the process has bit. It takes no lock.
-func (s *sharedState) ListSupportingGateways(bit capability.Set) (names []string) {
-	for name, reported := range s.reportedCapabilities.Range {
-		if reported.(capability.Set).Has(bit) {
-			names = append(names, name.(string))
+type capabilityReport struct {
+	supported capability.Set
+	timeMs    int64
+}
+
+// GetSupportTimes returns, for each gateway whose last report since the start of the process has bit, the cluster time
+// of that report. It takes no lock.
+func (s *sharedState) GetSupportTimes(bit capability.Set) map[string]int64 {
+	timesMs := map[string]int64{}
+	for name, value := range s.reportedCapabilities.Range {
+		if report := value.(capabilityReport); report.supported.Has(bit) {
+			timesMs[name.(string)] = report.timeMs
 		}
 	}
-	return names
+	return timesMs
 }
 
 // LackingNodes names, in ascending order, the nodes that a capability concerns and that are not known to support it.

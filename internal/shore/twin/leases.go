@@ -69,7 +69,7 @@ func (c *controller) applyGatewayReports(reports []protocol.GatewayStatus) {
 		c.applyHealthChanges(report.Name, report.HealthChanges)
 		c.nodeRevisions = c.nodeRevisions.withReports(report.Name, report.Revisions, c.getRegisteredInstallation)
 		report.HealthChanges, report.Revisions = nil, nil
-		c.reportedCapabilities.Store(report.Name, report.Capabilities)
+		c.reportedCapabilities.Store(report.Name, capabilityReport{report.Capabilities, c.timeMs})
 		c.gateways = slices.DeleteFunc(c.gateways, func(old Gateway) bool {
 			if old.Name == report.Name && report.Links == nil {
 				report.Links = old.Links

@@ -63,7 +63,7 @@ type sharedState struct {
 	// registry is Options.Capabilities, and gatewayCapabilities the result of GetGatewayCapabilities.
 	registry            capability.Registry
 	gatewayCapabilities atomic.Uint64
-	// reportedCapabilities maps a gateway's name to a capability.Set. It is no part of the state.
+	// reportedCapabilities maps a gateway's name to a capabilityReport. It is no part of the state.
 	reportedCapabilities sync.Map
 
 	// stateMutex guards the fields below, and the ingester. Apply holds it throughout.
