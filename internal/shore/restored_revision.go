@@ -18,6 +18,24 @@ func (n *Node) getExpectedRevision(group *cluster.Group) uint64 {
 	return 0
 }
 
+// lacksRestoredRevision reports whether a site's backup has a revision, and so revocations, that the node's directory
+// has missed, and that it has yet to get from the restored catalog.
+func (n *Node) lacksRestoredRevision() bool {
+	own := n.follower.GetRevision()
+	if installed := n.installed.settings.Load(); installed != nil && n.isProvisional() {
+		if own = installed.GetRevision(); n.installed.conflict.Load() != nil {
+			return false
+		}
+	}
+	return own != nil && slices.ContainsFunc(n.Cluster.Groups(), func(group *cluster.Group) bool {
+		if getMachine(group).Twin.GetConfig().IsCommitted() {
+			return false
+		}
+		expected := n.getExpectedRevision(group)
+		return expected > own.Number || n.isProvisional() && expected != own.Number && !own.IsDescendedFrom(expected)
+	})
+}
+
 // findLostRevision asks the twins about the highest result of getExpectedRevision, while a site waits for that.
 func (n *Node) findLostRevision(ctx context.Context) {
 	var expectedNumber uint64

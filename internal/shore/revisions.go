@@ -133,6 +133,7 @@ func (n *Node) followRevisions(ctx context.Context) {
 	var fetcher catalog.Fetcher
 	for clock.Sleep(ctx, directoryInterval) {
 		n.updateNewestRevision()
+		n.startGate.lacksRestoredRevision.Store(n.lacksRestoredRevision())
 		n.awaitsRevision() // Without a request too, the gate must open before the next rollout.
 		if n.isProvisional() && n.installed.settings.Load() != nil {
 			continue // The revision in force can have addresses that the installed one has replaced.

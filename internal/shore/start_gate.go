@@ -17,6 +17,8 @@ const startGateTimeout = 10 * time.Second
 // revision has revoked. It opens for good once the twin serves a site with the newest revision that it knows of.
 type startGate struct {
 	isOpen atomic.Bool
+	// lacksRestoredRevision is the last result of that method. It has no timeout.
+	lacksRestoredRevision atomic.Bool
 	// mutex guards deadline, which is 0 until the gate has been found closed.
 	mutex    sync.Mutex
 	deadline time.Duration
@@ -58,5 +60,6 @@ func (n *Node) awaitsRevision() bool {
 
 // awaitsTokens is api.Options.AwaitsTokens. No revision makes a revoked token valid.
 func (n *Node) awaitsTokens(hash string) bool {
-	return n.awaitsRevision() && !slices.Contains(n.credential.ListRevoked(), hash)
+	return (n.awaitsRevision() || n.startGate.lacksRestoredRevision.Load()) &&
+		!slices.Contains(n.credential.ListRevoked(), hash)
 }

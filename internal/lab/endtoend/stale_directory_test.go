@@ -175,7 +175,7 @@ func TestCachedRevisionOfDiscardedDataYieldsToTheInstalledOne(t *testing.T) {
 }
 
 // restoreWithoutTheCatalog backs up a rule, calls afterBackup, and restores. The catalog's twin does not start.
-func restoreWithoutTheCatalog(t *testing.T, afterBackup func(*operator)) (listRules func() string) {
+func restoreWithoutTheCatalog(t *testing.T, afterBackup func(*operator)) (o *operator, listRules func() string) {
 	planned := planShore(t)
 	planned.plan.Placement.IsManual = true
 	planned.planSite("first")
@@ -185,14 +185,20 @@ func restoreWithoutTheCatalog(t *testing.T, afterBackup func(*operator)) (listRu
 	planned.plan.Sites[1].Devices = []deploy.DeviceGroup{{Names: []string{"pump"}, Channels: "channels.csv"}}
 	planned.create(map[string]string{"channels.csv": listPath})
 	planned.plan.Sites[1].Devices[0].Channels = "channels.csv"
-	o := (&site{shore: planned}).newOperator()
+	o = (&site{shore: planned}).newOperator()
 	o.plan.Sites[1].Alarms = []alarmrule.Rule{{Name: "overspeed", Condition: "speed > 900"}}
 	o.applyPlan()
 	o.run("3 of 3 twins", "rollout")
 	_, topology, err := deploy.Load(o.directory)
 	expect.NoError(t, err)
 	late, early, backup := topology.Sites[0].Replicas[0], topology.Sites[1].Replicas[0], t.TempDir()
-	listRules = func() string { return o.runCommand("alarm", "rule", "list", "second") }
+	listRules = func() string {
+		// Twins with an outdated directory accept no token of it.
+		path := filepath.Join(t.TempDir(), "authority.token")
+		bearer := expect.Must(expect.Must(deploy.LoadApplied(o.directory)).Authority.SignBearer(time.Now()))
+		o.requireSuccess(os.WriteFile(path, []byte(bearer), 0o600))
+		return o.runCommand("alarm", "rule", "list", "second", "--token-file", path)
+	}
 	waitUntil(t, func() error { return findText(listRules(), "speed > 900") })
 	o.runOperatorCommand("backup", late, backup)
 	afterBackup(o)
@@ -206,12 +212,12 @@ func restoreWithoutTheCatalog(t *testing.T, afterBackup func(*operator)) (listRu
 			o.startTwin(twin.Name)
 		}
 	}
-	return listRules
+	return o, listRules
 }
 
 func TestRestoredSiteKeepsItsRulesUntilTheCatalogsTwinStarts(t *testing.T) {
 	t.Parallel()
-	listRules := restoreWithoutTheCatalog(t, func(*operator) {})
+	_, listRules := restoreWithoutTheCatalog(t, func(*operator) {})
 	waitUntil(t, func() error { return findText(listRules(), "speed > 900") })
 	// The revision of `init` would have removed the rule within a few rounds of proposals.
 	time.Sleep(time.Second)
@@ -220,7 +226,7 @@ func TestRestoredSiteKeepsItsRulesUntilTheCatalogsTwinStarts(t *testing.T) {
 
 func TestRestoredSiteTakesTheRulesOfACurrentDirectoryWithoutTheCatalog(t *testing.T) {
 	t.Parallel()
-	listRules := restoreWithoutTheCatalog(t, func(o *operator) {
+	o, listRules := restoreWithoutTheCatalog(t, func(o *operator) {
 		o.plan.Sites[1].Alarms[0].Condition = "speed > 800"
 		o.applyPlan()
 		for _, twin := range o.plan.Twins {
@@ -228,6 +234,20 @@ func TestRestoredSiteTakesTheRulesOfACurrentDirectoryWithoutTheCatalog(t *testin
 		}
 	})
 	waitUntil(t, func() error { return findText(listRules(), "speed > 800") })
+	waitUntil(t, func() error { return findText(o.runCommand("alarm", "rule", "list", "second"), "speed > 800") })
+}
+
+func TestRestoredSiteAcceptsNoTokenOfAnOutdatedDirectoryWithoutTheCatalog(t *testing.T) {
+	t.Parallel()
+	o, listRules := restoreWithoutTheCatalog(t, func(*operator) {})
+	waitUntil(t, func() error { return findText(listRules(), "speed > 900") })
+	// This exceeds the time for which any twin that starts awaits a revision.
+	time.Sleep(12 * time.Second)
+	o.requireSuccess(findText(o.runCommand("alarm", "rule", "list", "second"), "after a restore, start all twins"))
+	_, topology, err := deploy.Load(o.directory)
+	o.requireSuccess(err)
+	o.startTwin(topology.Sites[0].Replicas[0])
+	waitUntil(t, func() error { return findText(o.runCommand("alarm", "rule", "list", "second"), "speed > 900") })
 }
 
 func TestTwoTwinsConfirmARevisionThatReplacesTheThird(t *testing.T) {

@@ -87,7 +87,8 @@ func (s *Server) authenticate(authorization string) (principal *account.Principa
 			principal = authorityPrincipal
 		}
 	case s.awaitsTokens != nil && s.awaitsTokens(hash):
-		return nil, apierror.New(connect.CodeUnavailable, "this twin has started, and is getting the plan's revision")
+		return nil, apierror.New(connect.CodeUnavailable,
+			"this twin has started, and is getting the plan's revision; after a restore, start all twins")
 	case current.sessions != nil && strings.HasPrefix(secret, account.SessionPrefix):
 		principal, err = current.sessions.Verify(secret)
 	default:

@@ -10,10 +10,11 @@ catalog's leader committed it.
 **Fix.** The twins start provisionally, and take the backup's tokens and revocations; see [the
 decision](../../decisions/installed-revisions.md). `rollout --overwrite` merges the two, and asks.
 
-**Options and limits.** If the catalog's twin starts over 10 s after the others, those accept the directory's tokens until it
-does, as before.
+**A late catalog.** At first, the twins still accepted the directory's tokens if the catalog's twin started over 10 s after them. A restored site
+knows the number of its backup's revision, so a twin whose directory has missed that one now waits without a timeout. Copying the revocations into each site's
+configuration would avoid the wait, but no backup of 0.5.0 has them there.
 
 **Test.** `TestRestoreOnNewMachinesFromAStaleDirectoryKeepsTheBackupsRevision`,
-`TestRestoreAndRecoveryOnNewMachinesTakeACurrentDirectory`.
+`TestRestoreAndRecoveryOnNewMachinesTakeACurrentDirectory`, `TestRestoredSiteAcceptsNoTokenOfAnOutdatedDirectoryWithoutTheCatalog`.
 
-**Cost.** Nothing expires until the overwrite.
+**Cost.** Nothing expires until the overwrite. With an outdated directory, the API is unavailable until the catalog's twin has started.
