@@ -2514,8 +2514,8 @@ func (x *FrequentAlarm) GetRaiseCount() uint64 {
 	return 0
 }
 
-// AlarmJournalEntry is one event, or the events of one site with one kind, token, comment and duration
-// within 10 s. Events without a token are never joined.
+// AlarmJournalEntry is one event, or several of one site and one kind: those of one request on alarms, those of one
+// change of service, or the UNDETERMINED or DETERMINED events with one cause within 10 s.
 type AlarmJournalEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first of them.
@@ -2524,7 +2524,9 @@ type AlarmJournalEntry struct {
 	// The number of their devices.
 	DeviceCount uint32 `protobuf:"varint,3,opt,name=device_count,json=deviceCount,proto3" json:"device_count,omitempty"`
 	// The highest of their severities.
-	Severity      Severity `protobuf:"varint,4,opt,name=severity,proto3,enum=twinsync.v1.Severity" json:"severity,omitempty"`
+	Severity Severity `protobuf:"varint,4,opt,name=severity,proto3,enum=twinsync.v1.Severity" json:"severity,omitempty"`
+	// The alarms of the first ten of several events.
+	Alarms        []*AlarmKey `protobuf:"bytes,5,rep,name=alarms,proto3" json:"alarms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2585,6 +2587,13 @@ func (x *AlarmJournalEntry) GetSeverity() Severity {
 		return x.Severity
 	}
 	return Severity_SEVERITY_UNSPECIFIED
+}
+
+func (x *AlarmJournalEntry) GetAlarms() []*AlarmKey {
+	if x != nil {
+		return x.Alarms
+	}
+	return nil
 }
 
 type SummarizeAlarmEventsResponse struct {
@@ -2885,13 +2894,14 @@ const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	"\x06stream\x18\x02 \x01(\tR\x06stream\x121\n" +
 	"\bseverity\x18\x03 \x01(\x0e2\x15.twinsync.v1.SeverityR\bseverity\x12\x1f\n" +
 	"\vraise_count\x18\x04 \x01(\x04R\n" +
-	"raiseCount\"\xb9\x01\n" +
+	"raiseCount\"\xe8\x01\n" +
 	"\x11AlarmJournalEntry\x12-\n" +
 	"\x05event\x18\x01 \x01(\v2\x17.twinsync.v1.AlarmEventR\x05event\x12\x1f\n" +
 	"\vevent_count\x18\x02 \x01(\rR\n" +
 	"eventCount\x12!\n" +
 	"\fdevice_count\x18\x03 \x01(\rR\vdeviceCount\x121\n" +
-	"\bseverity\x18\x04 \x01(\x0e2\x15.twinsync.v1.SeverityR\bseverity\"\xe0\x02\n" +
+	"\bseverity\x18\x04 \x01(\x0e2\x15.twinsync.v1.SeverityR\bseverity\x12-\n" +
+	"\x06alarms\x18\x05 \x03(\v2\x15.twinsync.v1.AlarmKeyR\x06alarms\"\xe0\x02\n" +
 	"\x1cSummarizeAlarmEventsResponse\x124\n" +
 	"\x06counts\x18\x01 \x03(\v2\x1c.twinsync.v1.AlarmEventCountR\x06counts\x12C\n" +
 	"\x0ffrequent_alarms\x18\x02 \x03(\v2\x1a.twinsync.v1.FrequentAlarmR\x0efrequentAlarms\x128\n" +
@@ -3052,15 +3062,16 @@ var file_twinsync_v1_alarm_proto_depIdxs = []int32{
 	0,  // 46: twinsync.v1.FrequentAlarm.severity:type_name -> twinsync.v1.Severity
 	15, // 47: twinsync.v1.AlarmJournalEntry.event:type_name -> twinsync.v1.AlarmEvent
 	0,  // 48: twinsync.v1.AlarmJournalEntry.severity:type_name -> twinsync.v1.Severity
-	28, // 49: twinsync.v1.SummarizeAlarmEventsResponse.counts:type_name -> twinsync.v1.AlarmEventCount
-	29, // 50: twinsync.v1.SummarizeAlarmEventsResponse.frequent_alarms:type_name -> twinsync.v1.FrequentAlarm
-	30, // 51: twinsync.v1.SummarizeAlarmEventsResponse.entries:type_name -> twinsync.v1.AlarmJournalEntry
-	33, // 52: twinsync.v1.SummarizeAlarmEventsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	17, // 49: twinsync.v1.AlarmJournalEntry.alarms:type_name -> twinsync.v1.AlarmKey
+	28, // 50: twinsync.v1.SummarizeAlarmEventsResponse.counts:type_name -> twinsync.v1.AlarmEventCount
+	29, // 51: twinsync.v1.SummarizeAlarmEventsResponse.frequent_alarms:type_name -> twinsync.v1.FrequentAlarm
+	30, // 52: twinsync.v1.SummarizeAlarmEventsResponse.entries:type_name -> twinsync.v1.AlarmJournalEntry
+	33, // 53: twinsync.v1.SummarizeAlarmEventsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_alarm_proto_init() }

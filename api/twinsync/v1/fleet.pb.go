@@ -124,8 +124,12 @@ type SiteOverview struct {
 	// Up to three of the critical alarms that are active or unacknowledged, silenced ones too: unacknowledged first,
 	// silenced last, then the newest.
 	CriticalAlarms []*Alarm `protobuf:"bytes,14,rep,name=critical_alarms,json=criticalAlarms,proto3" json:"critical_alarms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The devices that are not stale, and whose power or a stream that decides their staleness has no number.
+	BadDeviceCount uint32 `protobuf:"varint,15,opt,name=bad_device_count,json=badDeviceCount,proto3" json:"bad_device_count,omitempty"`
+	// The planned devices that have never registered. They are also in stale_device_count.
+	UnregisteredDeviceCount uint32 `protobuf:"varint,16,opt,name=unregistered_device_count,json=unregisteredDeviceCount,proto3" json:"unregistered_device_count,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *SiteOverview) Reset() {
@@ -254,6 +258,20 @@ func (x *SiteOverview) GetCriticalAlarms() []*Alarm {
 		return x.CriticalAlarms
 	}
 	return nil
+}
+
+func (x *SiteOverview) GetBadDeviceCount() uint32 {
+	if x != nil {
+		return x.BadDeviceCount
+	}
+	return 0
+}
+
+func (x *SiteOverview) GetUnregisteredDeviceCount() uint32 {
+	if x != nil {
+		return x.UnregisteredDeviceCount
+	}
+	return 0
 }
 
 type GetFleetOverviewRequest struct {
@@ -390,7 +408,7 @@ const file_twinsync_v1_fleet_proto_rawDesc = "" +
 	"\x05watts\x18\x01 \x01(\v2\x15.twinsync.v1.EstimateR\x05watts\x12!\n" +
 	"\fdevice_count\x18\x02 \x01(\rR\vdeviceCount\x122\n" +
 	"\amax_age\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x06maxAge\x122\n" +
-	"\x15missing_channel_count\x18\x04 \x01(\rR\x13missingChannelCount\"\xa7\x05\n" +
+	"\x15missing_channel_count\x18\x04 \x01(\rR\x13missingChannelCount\"\x8d\x06\n" +
 	"\fSiteOverview\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12!\n" +
@@ -408,7 +426,9 @@ const file_twinsync_v1_fleet_proto_rawDesc = "" +
 	"\fworst_alarms\x18\f \x03(\v2\x12.twinsync.v1.AlarmR\vworstAlarms\x12\x1d\n" +
 	"\n" +
 	"rule_count\x18\r \x01(\rR\truleCount\x12;\n" +
-	"\x0fcritical_alarms\x18\x0e \x03(\v2\x12.twinsync.v1.AlarmR\x0ecriticalAlarms\"\x92\x01\n" +
+	"\x0fcritical_alarms\x18\x0e \x03(\v2\x12.twinsync.v1.AlarmR\x0ecriticalAlarms\x12(\n" +
+	"\x10bad_device_count\x18\x0f \x01(\rR\x0ebadDeviceCount\x12:\n" +
+	"\x19unregistered_device_count\x18\x10 \x01(\rR\x17unregisteredDeviceCount\"\x92\x01\n" +
 	"\x17GetFleetOverviewRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12%\n" +
 	"\x0epower_channels\x18\x02 \x03(\tR\rpowerChannels\x12<\n" +

@@ -1641,6 +1641,8 @@ type SiteStatus struct {
 	Models []*ModelStatus `protobuf:"bytes,12,rep,name=models,proto3" json:"models,omitempty"`
 	// Absent unless a gateway's newest report has devices.
 	GatewayTotals *GatewayTotals `protobuf:"bytes,13,opt,name=gateway_totals,json=gatewayTotals,proto3" json:"gateway_totals,omitempty"`
+	// An upper bound of the age of time, which grows without a quorum. Absent while cluster time is unknown.
+	EntryAge *durationpb.Duration `protobuf:"bytes,14,opt,name=entry_age,json=entryAge,proto3" json:"entry_age,omitempty"`
 	// In the order of preference.
 	Links         []*Link `protobuf:"bytes,20,rep,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1764,6 +1766,13 @@ func (x *SiteStatus) GetModels() []*ModelStatus {
 func (x *SiteStatus) GetGatewayTotals() *GatewayTotals {
 	if x != nil {
 		return x.GatewayTotals
+	}
+	return nil
+}
+
+func (x *SiteStatus) GetEntryAge() *durationpb.Duration {
+	if x != nil {
+		return x.EntryAge
 	}
 	return nil
 }
@@ -2273,7 +2282,7 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	" \x01(\rR\x0emodelLaneCount\x12A\n" +
 	"\x0etraining_state\x18\v \x01(\x0e2\x1a.twinsync.v1.TrainingStateR\rtrainingState\x12#\n" +
 	"\rtraining_node\x18\f \x01(\tR\ftrainingNode\x12'\n" +
-	"\x0ftraining_reason\x18\r \x01(\tR\x0etrainingReason\"\x8b\x05\n" +
+	"\x0ftraining_reason\x18\r \x01(\tR\x0etrainingReason\"\xc3\x05\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x124\n" +
@@ -2289,7 +2298,8 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\x0ehistoryHorizon\x12\x14\n" +
 	"\x05epoch\x18\v \x01(\tR\x05epoch\x120\n" +
 	"\x06models\x18\f \x03(\v2\x18.twinsync.v1.ModelStatusR\x06models\x12A\n" +
-	"\x0egateway_totals\x18\r \x01(\v2\x1a.twinsync.v1.GatewayTotalsR\rgatewayTotals\x12'\n" +
+	"\x0egateway_totals\x18\r \x01(\v2\x1a.twinsync.v1.GatewayTotalsR\rgatewayTotals\x126\n" +
+	"\tentry_age\x18\x0e \x01(\v2\x19.google.protobuf.DurationR\bentryAge\x12'\n" +
 	"\x05links\x18\x14 \x03(\v2\x11.twinsync.v1.LinkR\x05links\"&\n" +
 	"\x10GetStatusRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"\x87\x01\n" +
@@ -2413,22 +2423,23 @@ var file_twinsync_v1_status_proto_depIdxs = []int32{
 	25, // 25: twinsync.v1.SiteStatus.history_horizon:type_name -> google.protobuf.Timestamp
 	16, // 26: twinsync.v1.SiteStatus.models:type_name -> twinsync.v1.ModelStatus
 	12, // 27: twinsync.v1.SiteStatus.gateway_totals:type_name -> twinsync.v1.GatewayTotals
-	11, // 28: twinsync.v1.SiteStatus.links:type_name -> twinsync.v1.Link
-	17, // 29: twinsync.v1.GetStatusResponse.sites:type_name -> twinsync.v1.SiteStatus
-	27, // 30: twinsync.v1.GetStatusResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	24, // 31: twinsync.v1.DeviceOverview.high_lag:type_name -> google.protobuf.Duration
-	24, // 32: twinsync.v1.DeviceOverview.fresh_for:type_name -> google.protobuf.Duration
-	24, // 33: twinsync.v1.DeviceOverview.high_fresh_for:type_name -> google.protobuf.Duration
-	24, // 34: twinsync.v1.DeviceOverview.max_age:type_name -> google.protobuf.Duration
-	28, // 35: twinsync.v1.DeviceOverview.alarm_counts:type_name -> twinsync.v1.AlarmCounts
-	29, // 36: twinsync.v1.DeviceOverview.out_of_service:type_name -> twinsync.v1.OutOfService
-	20, // 37: twinsync.v1.GetOverviewResponse.devices:type_name -> twinsync.v1.DeviceOverview
-	27, // 38: twinsync.v1.GetOverviewResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	24, // 28: twinsync.v1.SiteStatus.entry_age:type_name -> google.protobuf.Duration
+	11, // 29: twinsync.v1.SiteStatus.links:type_name -> twinsync.v1.Link
+	17, // 30: twinsync.v1.GetStatusResponse.sites:type_name -> twinsync.v1.SiteStatus
+	27, // 31: twinsync.v1.GetStatusResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	24, // 32: twinsync.v1.DeviceOverview.high_lag:type_name -> google.protobuf.Duration
+	24, // 33: twinsync.v1.DeviceOverview.fresh_for:type_name -> google.protobuf.Duration
+	24, // 34: twinsync.v1.DeviceOverview.high_fresh_for:type_name -> google.protobuf.Duration
+	24, // 35: twinsync.v1.DeviceOverview.max_age:type_name -> google.protobuf.Duration
+	28, // 36: twinsync.v1.DeviceOverview.alarm_counts:type_name -> twinsync.v1.AlarmCounts
+	29, // 37: twinsync.v1.DeviceOverview.out_of_service:type_name -> twinsync.v1.OutOfService
+	20, // 38: twinsync.v1.GetOverviewResponse.devices:type_name -> twinsync.v1.DeviceOverview
+	27, // 39: twinsync.v1.GetOverviewResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_status_proto_init() }

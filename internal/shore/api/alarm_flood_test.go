@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -199,6 +200,34 @@ func TestSummaryCountsAShiftAndJoinsTheEventsOfACommand(t *testing.T) {
 		return nil
 	}))
 	expect.Equal(t, "filtered events", streams, []string{"fenmark/a/x", "fenmark/b/x"})
+}
+
+func TestSummaryHasOneEntryForAnOutageAndForTheEndOfAService(t *testing.T) {
+	c := apitest.New(t)
+	twins, channels, readings := c.NewClient(apitest.ControlToken), []schema.Channel{}, apitest.Readings{}
+	for index := range 30 {
+		name := fmt.Sprint("x", index)
+		channels, readings[name] = append(channels, schema.Channel{Name: name, Interval: time.Hour}), 2.0
+	}
+	device := c.AddDevice(site, "a", channels...)
+	expect.Must(twins.SetAlarmRules(t.Context(), "", &apiv1.AlarmRule{Name: "warm", Condition: site + "/a/* > 1"}))
+	device.Write(readings)
+	expect.Must(twins.UpdateAlarms(t.Context(), newServiceRequest(site+"/a/*", "blade")))
+	c.RunIdle(2 * time.Minute)
+	for _, channel := range channels {
+		readings[channel.Name] = math.NaN()
+	}
+	device.Write(readings)
+	c.RunIdle(30 * time.Second)
+	for _, kind := range []apiv1.AlarmEventKind{
+		apiv1.AlarmEventKind_ALARM_EVENT_KIND_RETURNED_TO_SERVICE, apiv1.AlarmEventKind_ALARM_EVENT_KIND_UNDETERMINED,
+	} {
+		entries := expect.Must(twins.SummarizeAlarmEvents(t.Context(), &apiv1.SummarizeAlarmEventsRequest{
+			Filter: &apiv1.AlarmEventFilter{Kinds: []apiv1.AlarmEventKind{kind}, WordPatterns: []string{"warm"}},
+		})).Entries
+		expect.Equal(t, fmt.Sprint("entries of ", kind, ", and the first one's events and keys"),
+			[]int{len(entries), int(entries[0].EventCount), len(entries[0].Alarms)}, []int{1, 30, 10})
+	}
 }
 
 func TestFleetOverviewSumsOnlyCurrentPower(t *testing.T) {

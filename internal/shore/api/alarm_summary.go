@@ -21,8 +21,9 @@ import (
 const (
 	defaultJournalEntryCount, maxJournalEntryCount = 100, 2000
 	frequentAlarmCount                             = 10
-	// journalEntrySpanMs covers the requests into which a client splits one command on many alarms.
-	journalEntrySpanMs = 10_000
+	// journalEntrySpanMs is the time within which the alarms that one outage leaves undetermined share an entry.
+	journalEntrySpanMs      = 10_000
+	maxJournalEntryKeyCount = 10
 	// maxSummaryPageCount limits the pages of twin.SearchAlarmEvents that a summary reads on one site.
 	maxSummaryPageCount = 25
 )
@@ -90,10 +91,28 @@ type eventClass struct {
 	token    string
 }
 
-// commandKey is equal for the events of one command.
-type commandKey struct {
-	kind alarm.EventKind
+// entryKey is equal for the events that can share an entry.
+type entryKey struct {
+	kind  alarm.EventKind
+	cause alarm.Cause
 	alarm.Author
+}
+
+// getEntryKey also returns the most by which the times of one entry's events differ. It is negative if event has an
+// entry of its own. The events of one request have one time.
+func getEntryKey(event *alarm.Event) (key entryKey, spanMs int64) {
+	key = entryKey{kind: event.Kind, Author: event.Author}
+	switch event.Kind {
+	case alarm.EventUndetermined, alarm.EventDetermined:
+		key.cause = event.Alarm.Cause
+		return key, journalEntrySpanMs
+	case alarm.EventRemovedFromService, alarm.EventReturnedToService:
+		return key, 0
+	}
+	if event.Token == "" || event.Kind == alarm.EventRuleSet || event.Kind == alarm.EventRuleRemoved {
+		return key, -1
+	}
+	return key, 0
 }
 
 // journalEntry is an AlarmJournalEntry. It is converted only if no later ones displace it.
@@ -101,8 +120,9 @@ type journalEntry struct {
 	first      alarm.Event
 	eventCount uint32
 	severity   apiv1.Severity
-	// devices is nil unless the event has a token.
+	// devices and alarms are nil unless the entry can have several events.
 	devices map[string]bool
+	alarms  []*apiv1.AlarmKey
 }
 
 // journalSummary accumulates one site's events.
@@ -115,14 +135,14 @@ type journalSummary struct {
 	entries                []*journalEntry
 	entryLimit, entryCount int
 	// openEntries holds those that can take further events.
-	openEntries map[commandKey]*journalEntry
+	openEntries map[entryKey]*journalEntry
 	isRestored  bool
 }
 
 func newJournalSummary(site string, filter *eventFilter, entryLimit int) *journalSummary {
 	return &journalSummary{
 		site: site, filter: filter, entryLimit: entryLimit, counts: map[eventClass]uint64{},
-		raises: map[alarm.Target]*apiv1.FrequentAlarm{}, openEntries: map[commandKey]*journalEntry{},
+		raises: map[alarm.Target]*apiv1.FrequentAlarm{}, openEntries: map[entryKey]*journalEntry{},
 	}
 }
 
@@ -166,24 +186,28 @@ func (j *journalSummary) countEvent(event *alarm.Event) {
 }
 
 func (j *journalSummary) addToEntry(event *alarm.Event) {
-	key := commandKey{event.Kind, event.Author}
+	key, spanMs := getEntryKey(event)
 	entry := j.openEntries[key]
-	if entry == nil || event.TimeMs-entry.first.TimeMs > journalEntrySpanMs || !hasSameEnd(event, &entry.first) {
+	if entry == nil || event.TimeMs-entry.first.TimeMs > spanMs || !hasSameEnd(event, &entry.first) {
 		if len(j.entries) == 2*j.entryLimit {
 			j.entries = slices.Delete(j.entries, 0, j.entryLimit)
-			maps.DeleteFunc(j.openEntries, func(_ commandKey, open *journalEntry) bool {
+			maps.DeleteFunc(j.openEntries, func(_ entryKey, open *journalEntry) bool {
 				return event.TimeMs-open.first.TimeMs > journalEntrySpanMs
 			})
 		}
 		entry = &journalEntry{first: *event}
 		j.entries, j.entryCount = append(j.entries, entry), j.entryCount+1
-		if event.Token != "" {
+		if spanMs >= 0 {
 			entry.devices, j.openEntries[key] = map[string]bool{}, entry
 		}
 	}
 	entry.eventCount, entry.severity = entry.eventCount+1, max(entry.severity, apiv1.Severity(event.Alarm.Severity))
 	if entry.devices != nil && event.Alarm.Device != "" {
 		entry.devices[event.Alarm.Device] = true
+	}
+	if entry.devices != nil && len(entry.alarms) < maxJournalEntryKeyCount {
+		entry.alarms = append(entry.alarms,
+			&apiv1.AlarmKey{Rule: event.Alarm.Rule, Stream: convert.AlarmStream(j.site, &event.Alarm)})
 	}
 }
 
@@ -208,6 +232,9 @@ func (j *journalSummary) buildResponse() *apiv1.SummarizeAlarmEventsResponse {
 		message := &apiv1.AlarmJournalEntry{
 			Event: convert.AlarmEvent(j.site, &entry.first), EventCount: entry.eventCount, Severity: entry.severity,
 			DeviceCount: uint32(len(entry.devices)),
+		}
+		if entry.eventCount > 1 {
+			message.Alarms = entry.alarms
 		}
 		if entry.first.Alarm.Device != "" {
 			message.DeviceCount = max(message.DeviceCount, 1)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 
 	"connectrpc.com/connect"
 
@@ -45,6 +46,10 @@ func (s signInService) admit() (*accounts, error) {
 func convertSignInError(err error, code connect.Code) error {
 	if errors.Is(err, account.ErrProviderUnavailable) {
 		code = connect.CodeUnavailable
+		if timeout, isNetworkError := errors.AsType[net.Error](err); isNetworkError && timeout.Timeout() {
+			err = fmt.Errorf("%w: it has not answered in time; try again, or sign in with a token",
+				account.ErrProviderUnavailable)
+		}
 	}
 	return connect.NewError(code, err)
 }

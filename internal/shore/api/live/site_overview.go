@@ -45,6 +45,8 @@ func selectOverviewChannels(list *schema.Schema, powerChannels []string) *overvi
 type deviceReading struct {
 	// deadlineMs is the cluster time from which the first of its supervised streams is stale.
 	deadlineMs int64
+	// hasBadQuality is set if one of those streams, or its power, has no number.
+	hasBadQuality bool
 	// power has no Channel if the device has no power channel.
 	power StreamValue
 }
@@ -65,9 +67,12 @@ func (s *Site) readDevices(devices []*twin.Device, powerChannels []string) []dev
 			for _, channel := range selected.supervised {
 				value := view.GetValue(device, channel)
 				reading.deadlineMs = min(reading.deadlineMs, config.GetDeadlineMs(&channels[channel], &value))
+				reading.hasBadQuality = reading.hasBadQuality || !value.Quality.IsGood()
 			}
 			if selected.power >= 0 {
 				reading.power = StreamValue{view.GetValue(device, selected.power), device, &channels[selected.power]}
+				reading.hasBadQuality = reading.hasBadQuality ||
+					!reading.power.Quality.IsGood() && reading.power.Quality != schema.Absent
 			}
 		})
 	}
@@ -91,11 +96,14 @@ func (s *Site) GetSiteOverview(powerChannels []string) (*apiv1.SiteOverview, err
 	for index := range readings {
 		if s.IsUnverified || nowMs >= readings[index].deadlineMs {
 			overview.StaleDeviceCount++
+		} else if readings[index].hasBadQuality {
+			overview.BadDeviceCount++
 		}
 	}
 	for _, planned := range s.Twin.GetConfig().Devices {
 		if _, isRegistered := selection.FindDevice(devices, planned.Name); !isRegistered {
 			overview.DeviceCount++
+			overview.UnregisteredDeviceCount++
 			overview.StaleDeviceCount++
 		}
 	}

@@ -10,6 +10,11 @@ import (
 func (s *Site) GetStatus() *apiv1.SiteStatus {
 	message := s.getTwinStatus()
 	message.Replica = s.Replica.GetStatus()
+	if message.Replica.ClockOffset != nil {
+		entryMs := message.Time.AsTime().UnixMilli()
+		nowMs, _ := s.Replica.NowMs()
+		message.EntryAge = convert.Age(max(nowMs, entryMs), entryMs)
+	}
 	message.Models = convertModels(s.Twin.ListModels(), message.Time.AsTime().UnixMilli())
 	return message
 }
