@@ -78,7 +78,7 @@ func TestDashboardInFirefoxOnHTTPSReplicasWithAScopedToken(t *testing.T) {
 
 	// The page signs out and in again without the node that served it.
 	s.stopNode("twin-1", syscall.SIGKILL)
-	f.waitForText("#connection", "Live from twin-[23]")
+	f.waitForText("#connection", "Live from twin-[23] · twin-1 missing")
 	f.click("#views [value=health]")
 	f.waitForText("#gateways .badge", `.*twin-1 is missing; stop no other twin.*`)
 	f.waitForText("#health th", `.*ROWS LOST\|SOURCE LOSSES\|DISPUTES.*`)
@@ -92,5 +92,5 @@ func TestDashboardInFirefoxOnHTTPSReplicasWithAScopedToken(t *testing.T) {
 	f.waitForText("#states li:first-child", "0 Fresh")
 	f.click("#sign-out")
 	signIn("local")
-	f.waitForText("#alarm, #panels", `This token has no site "south"\.`)
+	f.waitForText("#alarm, #chart-title", "pump / speed")
 }

@@ -109,7 +109,7 @@ func TestDashboardShowsWhatWasAskedForInFull(t *testing.T) {
 		openPage(browser, t, url+"&channel=sped").waitForText("#chart-title, #chart-problem",
 			`Chart\|wtg1 has no channel "sped"`)
 		p := openPage(browser, t, url+"&site=fenmork")
-		p.waitForText("#alarm, #chart-title", `This token has no site "fenmork"\.`)
+		p.waitForText("#alarm, #chart-title", `You have access to no site "fenmork"\.`)
 		p.typeText("#site", "f")
 		p.waitForText("#device-count", "2 turbines")
 	})

@@ -77,6 +77,16 @@ func (p *page) expectNoInjectedElement() {
 		evaluate[int](p, fmt.Sprintf("document.querySelectorAll(%q).length", selector)), 0)
 }
 
+func (p *page) waitForTitle(expected string) {
+	p.t.Helper()
+	waitUntil(p.t, func() error {
+		if title := evaluate[string](p, "document.title"); title != expected {
+			return fmt.Errorf("the title is %q, expected %q", title, expected)
+		}
+		return nil
+	})
+}
+
 const siteSummaries = "#site-rows td:is(:nth-child(2), :nth-child(3), :nth-child(5)) .cell > div, #site-rows .site"
 
 func TestDashboardShowsNoStaleOrUnavailableSiteAsQuiet(t *testing.T) {
@@ -92,7 +102,7 @@ func TestDashboardShowsNoStaleOrUnavailableSiteAsQuiet(t *testing.T) {
 	p.waitForText(siteSummaries,
 		`north\|Fresh\|.* MW\|critical trip\|west\|1 of 3 stale\|.* MW\|Unknown for 1 turbine\|east\|Fresh\|.*`)
 	p.waitForText("#alarm-rows small button", `north/b/temperature\|north/b/temperature`)
-	expect.Equal(t, "title", evaluate[string](p, "document.title"), "(1 critical) twinsync")
+	p.waitForTitle("(1 critical) twinsync")
 
 	// A site whose barriers never end must not delay the others.
 	f.Nodes[0].SetMode("north", apitest.Frozen)
@@ -102,7 +112,7 @@ func TestDashboardShowsNoStaleOrUnavailableSiteAsQuiet(t *testing.T) {
 	p.waitForText("#critical, #power, #power-state, #alarm-problem",
 		`Alarms are unknown at east, north\. 1 critical alarm when last known: trip north/b/temperature\|2\.0+\|`+
 			`Without 2 unavailable sites and 1 turbine · oldest .*\|Without the unavailable east, north`)
-	expect.Equal(t, "title", evaluate[string](p, "document.title"), "(1 critical, 2 sites unknown) twinsync")
+	p.waitForTitle("(1 critical, 2 sites unknown) twinsync")
 
 	f.Nodes[0].SetMode("north", apitest.Healthy)
 	f.Nodes[0].SetMode("east", apitest.Healthy)

@@ -56,11 +56,11 @@ func TestDashboardExportsASensorFaultAtEveryRange(t *testing.T) {
 	})
 	browser := startBrowser(t)
 	expect.Equal(t, "gaps of an hour", h.exportGaps(browser, t, 0, time.Hour),
-		[]string{"50s 1m0s some bad samples", "1m0s 8m0s sensor fault", "9m0s 1h0m0s no data"})
+		[]string{"50s 1m0s some bad samples", "1m0s 8m0s sensor fault", "9m0s 1h0m0s not received yet"})
 	expect.Equal(t, "gaps of an hour that ends in the fault", h.exportGaps(browser, t, -55*time.Minute, 5*time.Minute),
 		[]string{"-55m0s 0s no data", "50s 1m0s some bad samples", "1m0s 5m0s sensor fault"})
 	expect.Equal(t, "gaps of a minute in a gap", h.exportGaps(browser, t, 10*time.Minute, 11*time.Minute),
-		[]string{"10m0s 11m0s no data"})
+		[]string{"10m0s 11m0s not received yet"})
 }
 
 // replaceReplies makes the page receive convert(text) in place of the text of each reply to method.

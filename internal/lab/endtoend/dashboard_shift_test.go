@@ -75,8 +75,10 @@ func TestDashboardAcknowledgesMoreAlarmsThanItLists(t *testing.T) {
 	p.waitForText("#unacknowledged-count, #alarm-notices span", "")
 	expect.Equal(t, "acknowledged alarms", len(s.listAcknowledgedStreams()), 1200)
 	p.click(`#views [value="journal"]`)
-	p.waitForText("#journal-rows tr:first-child td:not(:first-child)",
-		`acknowledged\|low\|1,200 alarms of fenmark/a\|scoped\|drift`)
+	// The page sends two requests, which have one entry if they are saved together.
+	p.replaceText("#journal-kind", "Acknowledgements")
+	p.waitForText("#journal-rows td:not(:first-child), #shift-authors li",
+		`(acknowledged\|low\|(1,[02]00|200) alarms of fenmark/a: [^|]*\|scoped\|drift\|){1,2}scoped 1,200 acknowledged`)
 }
 
 func TestDashboardShelvesASelectionForAChosenTime(t *testing.T) {
@@ -183,7 +185,7 @@ func TestDashboardWorksAShiftOnSeveralSitesThroughALeaderKill(t *testing.T) {
 		return err
 	})
 	p.waitForText("#connection, #power-state, #reporting-state",
-		`3 of 3 sites available\|6 turbines, .*\|1 out of service`)
+		`(twin-\d missing · )?3 of 3 sites available\|6 turbines, .*\|1 out of service`)
 	p.click(`#views [value="journal"]`)
 	p.replaceText("#journal-kind", "Acknowledgements")
 	p.waitForText("#shift-service li, #shift-authors li", `east/wtg0002 until .*: repair\|demo 5 acknowledged`)

@@ -139,7 +139,7 @@ func TestDashboardSumsOnlyTheCurrentValuesOfAPower(t *testing.T) {
 	const card = "#power-channel, #power, #power-bound, #power-state"
 	url := serveDashboard(t, c)
 	openPage(browser, t, url+"&device=unknown").waitForText(card,
-		`output\|(3\.9[89]|4\.0[0-2])\d\|± 0\.02\d MW\|Without 1 stale · 2 of 3, oldest .*`)
+		`output\|(3\.9[89]|4\.0[0-2])\d\|± 0\.02\d MW\|Without 1 stale of 3 turbines · oldest .*`)
 	openPage(browser, t, url+"&power=wind_direction").waitForText(card, `output\|—\|\|wind_direction is not a power`)
 }
 

@@ -195,7 +195,7 @@ func TestDashboardMovesBetweenReplicasAndTurnsStaleWithoutThem(t *testing.T) {
 	expectLive := func(node, replicas string) {
 		t.Helper()
 		health.waitForText("#replicas .badge", strings.ReplaceAll(replicas, "up", "(leader|follower)"))
-		p.waitForText("#connection, #alarm, #channels .badge", `Live from `+node+`\|`+allFresh)
+		p.waitForText("#connection, #alarm, #channels .badge", `Live from `+node+`( · twin-\d missing)?\|`+allFresh)
 		checkSpeed(p, run)
 	}
 

@@ -20,6 +20,7 @@ test("a link shows its state, its bytes and a budget that runs out", () => {
   assert.deepEqual(describeLink(standby, false), {
     state: "fresh",
     label: "satellite standby · 12.3 of 500 MB this month",
+    summary: "satellite standby",
   });
   assert.equal(describeLink(standby, true).state, "stale");
   assert.equal(describeLink({ ...standby, exhaustedIn: "600s" }, false).state, "fault");

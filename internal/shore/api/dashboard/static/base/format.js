@@ -129,6 +129,14 @@ export function formatMinute(timeMs) {
 }
 
 /**
+ * @param {number} endMs
+ * @returns {string} As formatMinute, rounded up, so that it is not in the past before endMs.
+ */
+export function formatEnd(endMs) {
+  return formatMinute(Math.ceil(endMs / 60_000) * 60_000);
+}
+
+/**
  * @param {number} timeMs
  * @returns {string} As formatTime, with one to three decimals of the second.
  */

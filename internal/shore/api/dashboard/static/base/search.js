@@ -1,7 +1,7 @@
 // The syntax of the search fields: every word must match, in any letter case. In a word, * stands for any text and
 // a comma separates alternatives.
 
-/** @typedef {{tags: string[], words: string[], knownTags: Set<string>}} Search All are in lower case. */
+/** @typedef {{words: string[][], knownTags: Set<string>}} Search A word is its alternatives. All are in lower case. */
 
 /**
  * @param {string} text
@@ -30,15 +30,22 @@ export function listLabelTags(labels) {
  */
 export function parseSearch(text, knownTags) {
   const known = new Set(knownTags.map((tag) => tag.toLowerCase()));
-  const remaining = splitSearch((text ?? "").toLowerCase());
-  /** @type {Search} */
-  const search = { tags: [], words: [], knownTags: known };
-  while (remaining.length > 0) {
-    const wordCount = remaining.findLastIndex((_, index) => known.has(remaining.slice(0, index + 1).join(" "))) + 1;
-    const term = remaining.splice(0, wordCount || 1).join(" ");
-    (known.has(term) ? search.tags : search.words).push(term);
+  // Each part is a term with the separator that follows it.
+  const parts = splitSearch((text ?? "").toLowerCase())
+    .join(" ")
+    .split(/(?<=[ ,])/);
+  /** @type {(count: number) => string} */
+  const joinTerm = (count) => parts.slice(0, count).join("").replace(/[ ,]$/, "");
+  /** @type {string[][]} */
+  const words = [[]];
+  while (parts.length > 0) {
+    const partCount = parts.findLastIndex((_, index) => known.has(joinTerm(index + 1))) + 1 || 1;
+    words[words.length - 1].push(joinTerm(partCount));
+    if (parts.splice(0, partCount).join("").endsWith(" ")) {
+      words.push([]);
+    }
   }
-  return search;
+  return { words: words.map((terms) => terms.filter(Boolean)).filter(({ length }) => length > 0), knownTags: known };
 }
 
 /**
@@ -60,10 +67,10 @@ function containsPattern(text, pattern) {
  * @param {Item[]} items
  * @param {Search} search
  * @param {(item: Item) => {text: string, tags: string[]}} describe
- * @returns {Item[]} The items that have every tag, and every word in their text or their tags.
+ * @returns {Item[]} The items that have an alternative of every word.
  */
 export function filterItems(items, search, describe) {
-  if (search.tags.length + search.words.length === 0) {
+  if (search.words.length === 0) {
     return items;
   }
   return items.filter((item) => {
@@ -72,8 +79,6 @@ export function filterItems(items, search, describe) {
     const text = [description.text.toLowerCase(), ...tags].join(" ");
     /** @type {(term: string) => boolean} */
     const hasTerm = (term) => (search.knownTags.has(term) ? tags.includes(term) : containsPattern(text, term));
-    return [...search.tags, ...search.words].every((word) =>
-      word.split(",").some((term) => term !== "" && hasTerm(term)),
-    );
+    return search.words.every((terms) => terms.some(hasTerm));
   });
 }

@@ -2,7 +2,7 @@ import { describeError } from "../api/node_pool.js";
 import { SEVERITIES, describeEnum, toDuration } from "../api/wire.js";
 import { getElapsedMs, getNowMs } from "../base/clock.js";
 import { DAY_MS, formatCount, joinParts } from "../base/format.js";
-import { isSilenced } from "./alarm_list.js";
+import { isSilenced } from "./alarm_state.js";
 import { notifyChange } from "./changes.js";
 
 /** @import {Alarm, ListAlarmsResponse} from "#messages" */

@@ -1,16 +1,17 @@
 import { SITE_TIMEOUT } from "../api/node_pool.js";
 import { SEVERITIES, describeEnum, parseTimestamp, splitStream } from "../api/wire.js";
 import { getElapsedMs, getNowMs } from "../base/clock.js";
-import { splitSearch } from "../base/search.js";
+import { ALARM_TAGS, AlarmSearch, EMPTY_FILTER, intersectFilters, mergeSiteErrors } from "./alarm_search.js";
+import { findEditNote, isSilenced } from "./alarm_state.js";
+import { sumTerms } from "./fleet_totals.js";
 import { Poller, getFleetTiming } from "./poller.js";
 import { getSorting, sortItems } from "./sorting.js";
 import { StableOrder } from "./stable_order.js";
 
-/** @import {Alarm, AlarmState, ListAlarmsRequest, ListAlarmsResponse, Severity} from "#messages" */
+/** @import {Alarm, ListAlarmsRequest, ListAlarmsResponse, Severity} from "#messages" */
 /** @import {NodePool} from "../api/node_pool.js" */
+/** @import {SearchFilter, Union} from "./alarm_search.js" */
 /**
- * @typedef {Partial<ListAlarmsRequest>} Filter
- *
  * @typedef {object} AlarmRow
  * @property {Alarm} alarm The last known state.
  * @property {number} [endedMs] When the page learned that the alarm is normal.
@@ -25,12 +26,8 @@ export const MAX_KEY_COUNT = 1000;
 const MAX_MATCH_COUNT = 100_000;
 /** More rows than a viewport has. */
 const MAX_EXPLAINED_COUNT = 100;
-const LABEL_WORD = /^[A-Za-z_]\w*=[^=]+$/;
 /** The row of an alarm that has ended has no commands. After this time nobody aims at it. */
 const ENDED_ROW_LIFETIME_MS = 10_000;
-/** The search words that the twin matches exactly. A flag holds in every state, also in "undetermined". */
-const FLAG_TAGS = ["active", "unacknowledged", "chattering", "late", "stale"];
-const STATE_TAGS = ["acknowledged", "returned", "undetermined", "shelved", "suppressed", "out_of_service"];
 
 /** @type {Record<string, (alarm: Alarm) => number | string>} The keys by which each column ascends. */
 const SORT_KEYS = {
@@ -42,63 +39,33 @@ const SORT_KEYS = {
   value: ({ value }) => -(value ?? -Infinity),
 };
 
-/**
- * @param {Alarm} alarm
- * @returns {boolean}
- */
-export function isSilenced({ state }) {
-  return ["ALARM_STATE_SHELVED", "ALARM_STATE_SUPPRESSED", "ALARM_STATE_OUT_OF_SERVICE"].includes(state);
-}
-
-/**
- * @param {Alarm} alarm
- * @returns {string | undefined} A note, if the rule no longer has the condition that the raise met.
- */
-export function findEditNote({ raiseCondition, condition }) {
-  return raiseCondition && raiseCondition !== condition ? "rule edited" : undefined;
-}
-
 /** @returns {import("./sorting.js").Sorting} */
 export const getAlarmSorting = () => getSorting("sort", Object.keys(SORT_KEYS));
-
-/**
- * @param {string} site A name, or * for all sites.
- * @param {string[]} searchWords One such as feeder=A,B selects turbines by a label.
- * @returns {{streams: string[], words: string[]}} words holds the others.
- */
-export function listScopePatterns(site, searchWords) {
-  const selectors = searchWords.filter((word) => LABEL_WORD.test(word)).map((word) => word.replaceAll(",", "|"));
-  const device = selectors.length > 0 ? `*{${selectors.join(",")}}` : "*";
-  return { streams: [`${site}/${device}/*`], words: searchWords.filter((word) => !LABEL_WORD.test(word)) };
-}
 
 /** @type {(alarm: Alarm) => string} */
 export const getKey = ({ rule, stream }) => JSON.stringify([rule, stream]);
 
 /**
- * @param {string} text
- * @returns {Filter[]} The filter for each meaning of text, the preferred one first. A tag among other words can be
- *   part of a message. The twin applies them, because the page has only some alarms.
+ * @param {ListAlarmsResponse[]} replies Those of a union's filters. At least one.
+ * @param {number} limit
+ * @returns {ListAlarmsResponse} The reply to the union.
  */
-function createFilters(text) {
-  const knownTags = [...FLAG_TAGS, ...STATE_TAGS, ...SEVERITIES];
-  // The twin converts the letter case, because JavaScript's rules differ from its own.
-  const typedWords = text.split(" ").filter(Boolean);
-  const words = splitSearch(text.replace(/\bout of service\b/gi, "out_of_service"));
-  /** @type {(word: string) => string[]} */
-  const listAlternatives = (word) => word.toLowerCase().split(",").filter(Boolean);
-  const wordPatterns = words.filter((word) => !listAlternatives(word).every((term) => knownTags.includes(term)));
-  const tags = words.filter((word) => !wordPatterns.includes(word)).flatMap(listAlternatives);
-  /** @type {(known: string[], prefix: string) => string[]} */
-  const listEnums = (known, prefix) =>
-    tags.filter((tag) => known.includes(tag)).map((tag) => prefix + tag.toUpperCase());
-  const filter = {
-    ...Object.fromEntries(tags.filter((tag) => FLAG_TAGS.includes(tag)).map((tag) => [tag, true])),
-    states: /** @type {AlarmState[]} */ (listEnums(STATE_TAGS, "ALARM_STATE_")),
-    severities: /** @type {Severity[]} */ (listEnums(SEVERITIES, "SEVERITY_")),
-    wordPatterns,
+function mergeReplies(replies, limit) {
+  /** @type {(alarm: Alarm) => number} */
+  const getRank = (alarm) => (alarm.unacknowledged ? 0 : isSilenced(alarm) ? 3 : alarm.active ? 1 : 2);
+  /** @type {(a: Alarm, b: Alarm) => number} The order of ListAlarmsResponse.alarms. */
+  const compareUrgency = (a, b) =>
+    getRank(a) - getRank(b) ||
+    Number(SORT_KEYS.severity(a)) - Number(SORT_KEYS.severity(b)) ||
+    Number(SORT_KEYS.raised(a)) - Number(SORT_KEYS.raised(b));
+  // An alarm that changes between two requests can be in both replies.
+  const alarms = [...new Map(replies.flatMap((reply) => reply.alarms).map((alarm) => [getKey(alarm), alarm])).values()];
+  return {
+    ...replies[0],
+    alarms: replies.length > 1 ? alarms.sort(compareUrgency).slice(0, limit) : alarms,
+    totalCount: sumTerms(replies, ({ totalCount }) => totalCount),
+    unavailableSites: mergeSiteErrors(replies),
   };
-  return tags.length > 0 && wordPatterns.length > 0 ? [{ words: [typedWords.join(" ")] }, filter] : [filter];
 }
 
 /** The most urgent alarms that match a search, and those that the operator has in view. */
@@ -113,10 +80,11 @@ export class AlarmList {
   #severityOrder = 0;
   #replyOrder = 0;
   #pool;
-  /** @type {Filter} */
+  #search;
+  /** @type {Partial<ListAlarmsRequest>} */
   #scope;
-  /** @type {Filter} The one that the last reply has applied. */
-  #filter = {};
+  /** @type {Union} The one that the last reply has applied. */
+  #union = [];
 
   /**
    * @param {NodePool} pool
@@ -124,11 +92,11 @@ export class AlarmList {
    * @param {string} search
    */
   constructor(pool, site, search) {
-    const { streams, words } = listScopePatterns(site, search.split(" "));
-    const [filters, { intervalMs, lifetimeMs }] = [createFilters(words.join(" ")), getFleetTiming(site === "*")];
+    const { intervalMs, lifetimeMs } = getFleetTiming(site === "*");
     this.#pool = pool;
-    this.#scope = { streams, siteTimeout: site === "*" ? SITE_TIMEOUT : undefined };
-    this.poller = Object.assign(new Poller(() => this.#loadRows(filters), intervalMs), { lifetimeMs });
+    this.#search = new AlarmSearch(site, search, ALARM_TAGS);
+    this.#scope = { streams: this.#search.streams, siteTimeout: site === "*" ? SITE_TIMEOUT : undefined };
+    this.poller = Object.assign(new Poller(() => this.#loadRows(), intervalMs), { lifetimeMs });
   }
 
   /** @returns {void} */
@@ -137,17 +105,22 @@ export class AlarmList {
   }
 
   /**
-   * @param {Filter[]} filters The first with a match applies.
+   * @param {Union} union Not empty.
+   * @param {number} limit
    * @returns {Promise<ListAlarmsResponse>}
    */
-  async #listMatches([filter, ...others]) {
-    const limits = { limit: MAX_ROW_COUNT, totalLimit: MAX_ROW_COUNT };
-    const reply = await this.#pool.call("ListAlarms", { ...this.#scope, ...filter, ...limits });
-    if (reply.totalCount === 0 && others.length > 0) {
-      return this.#listMatches(others);
-    }
-    this.#filter = filter;
-    return reply;
+  async #listMatches(union, limit) {
+    const requests = union.map((filter) => ({ ...this.#scope, ...filter, limit, totalLimit: limit }));
+    const replies = requests.map((request) => this.#pool.call("ListAlarms", request, limit > MAX_ROW_COUNT));
+    return mergeReplies(await Promise.all(replies), limit);
+  }
+
+  /**
+   * @param {SearchFilter} restriction
+   * @returns {Union} What both restriction and the last reply's filters select.
+   */
+  #restrictUnion(restriction) {
+    return this.#union.flatMap((filter) => intersectFilters(filter, restriction));
   }
 
   /**
@@ -157,18 +130,16 @@ export class AlarmList {
    * @returns {Promise<Alarm[]>} As many alarms, with all active critical ones, or the first in an order by severity.
    */
   async #addSevereMatches({ alarms }, severityOrder) {
-    const [filter, limits] = [this.#filter, { limit: MAX_ROW_COUNT, totalLimit: MAX_ROW_COUNT }];
     const isBySeverity = severityOrder !== 0;
     const ranked = severityOrder < 0 ? SEVERITIES : SEVERITIES.toReversed();
-    const severities = (isBySeverity ? ranked : ["critical"])
-      .map((name) => /** @type {Severity} */ (`SEVERITY_${name.toUpperCase()}`))
-      .filter((severity) => !filter.severities?.length || filter.severities.includes(severity));
     /** @type {Alarm[]} */
     const severe = [];
-    for (const severity of severities) {
-      const restriction = { severities: [severity], ...(isBySeverity ? {} : { active: true }) };
-      const request = { ...this.#scope, ...filter, ...restriction, ...limits };
-      severe.push(...(severe.length < MAX_ROW_COUNT ? (await this.#pool.call("ListAlarms", request)).alarms : []));
+    for (const name of isBySeverity ? ranked : ["critical"]) {
+      const severity = /** @type {Severity} */ (`SEVERITY_${name.toUpperCase()}`);
+      const union = this.#restrictUnion({ severities: [severity], ...(isBySeverity ? {} : { active: true }) });
+      if (union.length > 0 && severe.length < MAX_ROW_COUNT) {
+        severe.push(...(await this.#listMatches(union, MAX_ROW_COUNT)).alarms);
+      }
     }
     const keptKeys = new Set([...new Set([...severe, ...alarms].map(getKey))].slice(0, MAX_ROW_COUNT));
     const alarmByKey = new Map([...alarms, ...severe].map((alarm) => [getKey(alarm), alarm]));
@@ -176,12 +147,12 @@ export class AlarmList {
   }
 
   /**
-   * @param {Filter} restriction
+   * @param {SearchFilter} restriction
    * @returns {Promise<ListAlarmsResponse>} The matches of the filter that the list shows, beyond its limit too.
    */
   listAllMatches(restriction) {
-    const limits = { limit: MAX_MATCH_COUNT, totalLimit: MAX_MATCH_COUNT };
-    return this.#pool.call("ListAlarms", { ...this.#scope, ...this.#filter, ...restriction, ...limits }, true);
+    const union = this.#restrictUnion(restriction);
+    return this.#listMatches(union.length > 0 ? union : [EMPTY_FILTER], MAX_MATCH_COUNT);
   }
 
   /**
@@ -202,11 +173,14 @@ export class AlarmList {
 
   /**
    * An alarm can be absent from a reply because of the filter or the limit, so only a lookup shows that it has ended.
-   * @param {Filter[]} filters
    * @returns {Promise<ListAlarmsResponse>}
    */
-  async #loadRows(filters) {
-    const reply = await this.#listMatches(filters);
+  async #loadRows() {
+    const { union, reply } = await this.#search.run(
+      (meaning) => this.#listMatches(meaning, MAX_ROW_COUNT),
+      ({ totalCount }) => totalCount > 0,
+    );
+    this.#union = union;
     const severityOrder = this.#severityOrder;
     if (reply.totalCount > reply.alarms.length) {
       reply.alarms = await this.#addSevereMatches(reply, severityOrder);

@@ -98,8 +98,11 @@ export class ChannelTable {
     const chosen = listParameters("column");
     this.#setChannels([...new Set(chosen.length > 0 ? chosen : defaultChannels)].slice(0, MAX_COLUMN_COUNT));
     this.sorting = getSorting("order", [NAME_COLUMN, STATE_COLUMN, ...this.channels]);
-    if (this.#selection !== JSON.stringify([this.sorting, getParameter("filter")])) {
-      this.#selection = JSON.stringify([this.sorting, getParameter("filter")]);
+    // An order from before the first values is not worth holding.
+    const hasValues = this.#pollerByChannel.get(this.sorting.column)?.reply !== undefined;
+    const selection = JSON.stringify([this.sorting, getParameter("filter"), hasValues]);
+    if (this.#selection !== selection) {
+      this.#selection = selection;
       this.order.reset();
     }
     this.order.update(this.#sortTurbines(turbines).map(({ name }) => name));

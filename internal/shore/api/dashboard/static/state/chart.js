@@ -1,7 +1,7 @@
 import { describeError } from "../api/node_pool.js";
 import { parseTimestamp, splitStream, toTimestamp } from "../api/wire.js";
 import { Poller, ResourceSlot } from "./poller.js";
-import { getParameter, selectStream } from "./route.js";
+import { getParameter, navigate, selectStream } from "./route.js";
 import { SeriesLoader } from "./series.js";
 import { DEFAULT_LENGTH_MS } from "./time_range.js";
 
@@ -17,19 +17,23 @@ const CHART_INTERVAL_MS = 500;
 const THRESHOLD_PATTERN = /.*(?:[<>]=?|[=!]=)\s*([+-]?[\d.]+(?:e[+-]?\d+)?)(?![\d.x_])/i;
 
 /**
- * Shows an alarm's stream around the time of its raise, or at present if it has none.
+ * Shows an alarm's stream around the time of its raise, or at present if it has none. An alarm of a whole site or
+ * turbine has no stream, and Health explains it.
  * @param {Alarm} alarm
  * @param {number} nowMs Cluster time.
  * @returns {void}
  */
 export function openAlarmChart({ stream, condition, raiseCondition, raiseTime, active, unacknowledged }, nowMs) {
   const { site, device, channel } = splitStream(stream);
+  if (channel === "*") {
+    return navigate({ site, view: "health", health: device === "*" ? "" : device });
+  }
   const raised = active || unacknowledged ? raiseTime : undefined;
   const endMs = Math.min(parseTimestamp(raised) + DEFAULT_LENGTH_MS / 2, nowMs || Infinity);
   selectStream({
     site,
-    device: device === "*" ? "" : device,
-    channel: channel === "*" ? "" : channel,
+    device,
+    channel,
     range: "",
     end: raised ? toTimestamp(endMs) : "",
     raised,

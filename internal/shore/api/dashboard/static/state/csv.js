@@ -1,7 +1,7 @@
 // The trend's export.
 
 import { describeEnum, parseDuration, parseTimestamp, toTimestamp } from "../api/wire.js";
-import { NO_DATA_LABEL, clipSpans } from "./series.js";
+import { UNRECEIVED_LABEL, clipSpans } from "./series.js";
 
 /** @import {HistoryWindow, Reading, Series, Span, Trace} from "./series.js" */
 
@@ -33,11 +33,10 @@ function quoteText(text) {
 function listGaps({ points, gaps, fromMs, toMs, transitFromMs = -Infinity }) {
   const last = points.findLast(({ reading, window }) => reading ?? window);
   const pointEndMs = last?.window ? parseTimestamp(last.window.to) : (last?.timeMs ?? -Infinity) + 1;
-  const lastGap = gaps.at(-1);
-  const isInTransit = lastGap?.label === NO_DATA_LABEL && lastGap.fromMs >= Math.max(transitFromMs, pointEndMs);
-  const known = clipSpans(isInTransit ? gaps.slice(0, -1) : gaps, { fromMs, toMs });
+  const extended = gaps.map((gap) => (gap.label === UNRECEIVED_LABEL ? { ...gap, toMs } : gap));
+  const known = clipSpans(extended, { fromMs, toMs });
   const knownMs = known.reduce((endMs, gap) => Math.max(endMs, gap.toMs), Math.max(pointEndMs, fromMs));
-  const tail = { fromMs: knownMs, toMs, label: "not received yet" };
+  const tail = { fromMs: knownMs, toMs, label: UNRECEIVED_LABEL };
   return Math.max(knownMs, transitFromMs) < toMs ? [...known, tail] : known;
 }
 

@@ -1,19 +1,17 @@
-import { parseDuration } from "../api/wire.js";
 import { BacklogTracker } from "./backlog.js";
 import { ChannelTable } from "./channel_table.js";
 import { ChartState } from "./chart.js";
-import { Poller, ResourceSlot } from "./poller.js";
+import { ResourceSlot } from "./poller.js";
 import { FarmPower } from "./power.js";
 import { getParameter } from "./route.js";
 import { filterTurbines } from "./turbines.js";
-import { VALUES_INTERVAL_MS, followDeviceValues, listChannelRows } from "./values.js";
+import { VALUES_INTERVAL_MS, followChannelValues, followDeviceValues, listChannelRows } from "./values.js";
 
-/** @import {GetValuesResponse} from "#messages" */
+/** @import {Value} from "#messages" */
+/** @import {Poller} from "./poller.js" */
 /** @import {SiteState} from "./site.js" */
 /** @import {Turbine} from "./turbines.js" */
 /** @import {ChannelRow, ReceivedValue} from "./values.js" */
-
-const COLOUR_INTERVAL_MS = 500;
 
 /** What the Farm view shows of one site. Its requests run only while that view is visible. */
 export class FarmState {
@@ -27,7 +25,7 @@ export class FarmState {
   channelRows = [];
   /** @type {ResourceSlot<Poller<Map<string, ReceivedValue>>>} */
   values = new ResourceSlot();
-  /** @type {ResourceSlot<Poller<GetValuesResponse>>} The channel by which the tiles are coloured. */
+  /** @type {ResourceSlot<Poller<Map<string, Value>>>} The channel by which the tiles are coloured. */
   colouring = new ResourceSlot();
   /** @type {ResourceSlot<ChannelTable>} Empty while the turbines are shown as tiles. */
   table = new ResourceSlot();
@@ -54,8 +52,7 @@ export class FarmState {
     const { pool, name, status, turbines, firstDevice, exampleRows } = this.#site;
     const totals = status?.status.gatewayTotals;
     if (status && totals) {
-      const timeMs = status.entryTimeMs - parseDuration(totals.age);
-      this.backlog.update(Number(totals.backfillPending), Number(totals.deviceCount), timeMs);
+      this.backlog.update(totals, status.entryTimeMs);
     }
     if (!isVisible) {
       return this.stop();
@@ -69,10 +66,9 @@ export class FarmState {
     this.chart.update(status && this.channelRows.find(({ channel }) => channel === this.channel)?.value);
     this.power.update([...exampleRows, ...this.channelRows].map(({ value }) => value));
     const isTable = getParameter("layout") === "table";
-    this.colouring.select(isTable ? undefined : getParameter("colour"), (channel) => {
-      const getValues = () => pool.getValues([`${name}/*/${channel}`]);
-      return new Poller(getValues, COLOUR_INTERVAL_MS);
-    });
+    this.colouring.select(isTable ? undefined : getParameter("colour"), (channel) =>
+      followChannelValues(pool, name, channel),
+    );
     const defaultChannels = [this.power.channel, exampleRows[0]?.channel].flatMap((channel) => channel ?? []);
     this.table
       .select(isTable ? name : undefined, () => new ChannelTable(pool, name))

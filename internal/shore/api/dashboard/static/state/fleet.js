@@ -1,79 +1,68 @@
 // The state of every site, from the fleet's overview.
 
-import { NodePool, SITE_TIMEOUT, describeError } from "../api/node_pool.js";
+import { ApiError, NodePool, describeError } from "../api/node_pool.js";
 import { SEVERITIES, describeEnum, parseDuration, parseTimestamp } from "../api/wire.js";
 import { getElapsedMs, getNowMs } from "../base/clock.js";
-import { formatAge } from "../base/format.js";
 import { splitSearch } from "../base/search.js";
+import { BacklogTracker } from "./backlog.js";
 import { notifyChange } from "./changes.js";
-import { findLinkProblem } from "./links.js";
 import { Poller, REPLY_LIFETIME_MS, ResourceSlot, getFleetTiming } from "./poller.js";
-import { GATEWAY_REPORT_LIFETIME_MS, STANDBY_REPORT_LIFETIME_MS } from "./replicas.js";
 import { getParameter } from "./route.js";
+import { classifySite, isReportOverdue } from "./site_condition.js";
 
 /** @import {GatewayTotals, GetFleetOverviewResponse, Site, SiteOverview} from "#messages" */
+/** @import {SiteCondition, SiteFacts} from "./site_condition.js" */
 /** @import {Badge} from "./values.js" */
-/**
- * @typedef {"unavailable" | "link down" | "stale" | "partly stale" | "degraded" | "fresh"
- *   | "no turbines"} SiteCondition
- *
- * @typedef {object} SiteFacts
- * @property {string} name
- * @property {Record<string, string>} labels
- * @property {SiteOverview} [last] The last answer, however old.
- * @property {SiteOverview} [current] The same, unless it is too old to describe the present.
- * @property {number} ageMs The age of last.
- * @property {string} reason Why current is absent.
- *
- * @typedef {SiteFacts & Badge & {condition: SiteCondition}} SiteRow
- */
+/** @typedef {SiteFacts & Badge & {condition: SiteCondition, backlog: BacklogTracker}} SiteRow */
 
-/**
- * @param {SiteFacts} facts
- * @returns {Badge & {condition: SiteCondition}} The first condition that applies.
- */
-export function classifySite({ current, last, ageMs }) {
-  if (!current) {
-    const label = last && Number.isFinite(ageMs) ? `Unavailable for ${formatAge(ageMs)}` : "Unavailable";
-    return { condition: "unavailable", state: "stale", label };
+/** With the render interval, this keeps the time from a site's last answer to "unavailable" within 2 s. */
+const OVERVIEW_LIFETIME_MS = 1800;
+/** Two requests that each wait this long for one site must fit into the lifetime of the others' answers. */
+const OVERVIEW_SITE_TIMEOUT = "0.7s";
+/** The time by which a reply can be slower than the previous one, before the answers expire. */
+const OVERVIEW_MARGIN_MS = 350;
+
+/** What the page has learned of one site. */
+class SiteRecord {
+  /** @type {SiteOverview | undefined} The last answer. */
+  overview;
+  /** When its request was sent, or -Infinity if it is unverified. */
+  sentMs = -Infinity;
+  /** @type {string | undefined} Why the site has failed since. */
+  failure;
+  backlog = new BacklogTracker();
+  /** The part of outageMs that has ended. */
+  #pastOutageMs = 0;
+
+  /** @returns {number} As in SiteFacts. It is infinite if the site has only failed. */
+  get outageMs() {
+    return this.#pastOutageMs + (this.failure === undefined ? 0 : getElapsedMs(this.sentMs));
   }
-  const { deviceCount, staleDeviceCount, lanes, links, reportAge, gatewayTotals } = current;
-  if (deviceCount === 0) {
-    return { condition: "no turbines", state: "partial", label: "No turbines" };
+
+  /**
+   * @param {SiteOverview} overview It is verified.
+   * @param {number} sentMs
+   * @returns {void}
+   */
+  addAnswer(overview, sentMs) {
+    const { reportAge, gatewayTotals, time } = overview;
+    const silenceMs = parseDuration(reportAge);
+    const hasNewReport = this.failure === undefined && silenceMs < this.#pastOutageMs;
+    this.#pastOutageMs = hasNewReport ? 0 : Math.min(this.outageMs, silenceMs);
+    [this.overview, this.sentMs, this.failure] = [overview, sentMs, undefined];
+    if (gatewayTotals) {
+      this.backlog.update(gatewayTotals, parseTimestamp(time));
+    }
   }
-  const silenceMs = parseDuration(reportAge);
-  if (silenceMs > (gatewayTotals ? GATEWAY_REPORT_LIFETIME_MS : STANDBY_REPORT_LIFETIME_MS)) {
-    // Without a downlink, high values still arrive.
-    const state = staleDeviceCount === deviceCount ? "stale" : "partial";
-    return { condition: "link down", state, label: `Link down for ${formatAge(silenceMs + ageMs)}` };
-  }
-  if (staleDeviceCount === deviceCount) {
-    return { condition: "stale", state: "stale", label: `All ${deviceCount} stale` };
-  }
-  if (staleDeviceCount > 0) {
-    return { condition: "partly stale", state: "partial", label: `${staleDeviceCount} of ${deviceCount} stale` };
-  }
-  if (lanes.some(({ shed }) => shed > 0)) {
-    return { condition: "partly stale", state: "partial", label: "Lanes shed" };
-  }
-  if (lanes.some(({ decimated }) => decimated > 0)) {
-    return { condition: "degraded", state: "decimated", label: "Decimated" };
-  }
-  if (lanes.some(({ widened }) => widened > 0)) {
-    return { condition: "degraded", state: "widened", label: "Widened" };
-  }
-  return findLinkProblem(links)?.state === "fault"
-    ? { condition: "degraded", state: "fault", label: "Fresh, link fault" }
-    : { condition: "fresh", state: "fresh", label: "Fresh" };
 }
 
 /**
  * @param {SiteRow} row
  * @returns {GatewayTotals | undefined} Those of its gateways, unless a report in them is overdue.
  */
-export function getCurrentTotals({ current }) {
+export function getCurrentTotals({ current, ageMs }) {
   const totals = current?.gatewayTotals;
-  return totals && parseDuration(totals.age) <= GATEWAY_REPORT_LIFETIME_MS ? totals : undefined;
+  return totals && !isReportOverdue(parseDuration(totals.age) + ageMs, true) ? totals : undefined;
 }
 
 /**
@@ -89,8 +78,10 @@ export function getActiveSeverity({ last }) {
 export class FleetState {
   /** @type {SiteRow[]} One for each site, by name. */
   rows = [];
-  /** @type {Map<string, {overview: SiteOverview, sentMs: number}>} A site that stops answering keeps its entry. */
-  #answerBySite = new Map();
+  /** @type {Map<string, SiteRecord>} */
+  #recordBySite = new Map();
+  /** The time that the last request has taken. */
+  #durationMs = 0;
   /** @type {ResourceSlot<Poller<GetFleetOverviewResponse>>} */
   #poller = new ResourceSlot();
   /** @type {ResourceSlot<Poller<GetFleetOverviewResponse>>} */
@@ -125,21 +116,54 @@ export class FleetState {
   }
 
   /**
+   * @param {string} site
+   * @returns {SiteRecord}
+   */
+  #getRecord(site) {
+    const record = this.#recordBySite.get(site) ?? new SiteRecord();
+    this.#recordBySite.set(site, record);
+    return record;
+  }
+
+  /**
    * @param {NodePool} pool
    * @param {string} site Empty selects all.
    * @returns {Promise<GetFleetOverviewResponse>}
    */
-  async #loadOverview(pool, site) {
-    const sentMs = pool.isUnverified ? -Infinity : getNowMs();
-    const reply = await pool
-      .call("GetFleetOverview", {
-        site,
-        powerChannels: splitSearch(getParameter("powers") ?? "").flatMap((word) => word.split(",").filter(Boolean)),
-        siteTimeout: this.rows.length > 1 && site === "" ? SITE_TIMEOUT : undefined,
-      })
-      // A hidden window's timers can run only once a minute, and its title and sound must follow each request.
-      .finally(() => setTimeout(notifyChange));
-    reply.sites.forEach((overview) => this.#answerBySite.set(overview.site, { overview, sentMs }));
+  #requestOverview(pool, site) {
+    const powerChannels = splitSearch(getParameter("powers") ?? "").flatMap((word) => word.split(",").filter(Boolean));
+    const siteTimeout = this.rows.length > 1 && site === "" ? OVERVIEW_SITE_TIMEOUT : undefined;
+    // A hidden window's timers can run only once a minute, and its title and sound must follow each request.
+    return pool.call("GetFleetOverview", { site, powerChannels, siteTimeout }).finally(() => setTimeout(notifyChange));
+  }
+
+  /** @returns {Promise<GetFleetOverviewResponse>} */
+  async #loadOverview() {
+    const sentMs = getNowMs();
+    try {
+      const reply = await this.#requestOverview(this.#pool, "");
+      reply.sites.forEach((overview) => this.#getRecord(overview.site).addAnswer(overview, sentMs));
+      reply.unavailableSites.forEach(({ site, reason }) => (this.#getRecord(site).failure = reason));
+      return reply;
+    } catch (error) {
+      // If no site answers, the twin gives the reason of only one.
+      const isOfOneSite = this.rows.length > 1 && error instanceof ApiError && error.code === "unavailable";
+      const reason = isOfOneSite ? "no quorum or no twin answers" : describeError(error);
+      this.rows.forEach(({ name }) => (this.#getRecord(name).failure = reason));
+      throw error;
+    } finally {
+      this.#durationMs = getElapsedMs(sentMs);
+    }
+  }
+
+  /**
+   * @param {NodePool} pool It is unverified.
+   * @param {string} site
+   * @returns {Promise<GetFleetOverviewResponse>}
+   */
+  async #loadLastState(pool, site) {
+    const reply = await this.#requestOverview(pool, site);
+    Object.assign(this.#getRecord(site), { overview: reply.sites[0], sentMs: -Infinity });
     return reply;
   }
 
@@ -149,23 +173,22 @@ export class FleetState {
    * @returns {void}
    */
   update(sites, unverifiedName) {
-    const { intervalMs, lifetimeMs } = getFleetTiming(sites.length > 1);
-    const failures = this.#poller.current?.reply?.unavailableSites ?? [];
-    const reasonBySite = new Map(failures.map(({ site, reason }) => [site, reason]));
+    const { intervalMs } = getFleetTiming(sites.length > 1);
+    const lifetimeMs = sites.length > 1 ? OVERVIEW_LIFETIME_MS : REPLY_LIFETIME_MS;
     this.rows = sites.map(({ name, labels }) => {
-      const { overview: last, sentMs = -Infinity } = this.#answerBySite.get(name) ?? {};
+      const { overview: last, sentMs, failure: reason = "no reply", outageMs, backlog } = this.#getRecord(name);
       const ageMs = getElapsedMs(sentMs);
-      const reason = this.error ? describeError(this.error) : (reasonBySite.get(name) ?? "no reply");
-      const facts = { name, labels, last, current: ageMs <= lifetimeMs ? last : undefined, ageMs, reason };
-      return { ...facts, ...classifySite(facts) };
+      const facts = { name, labels, last, current: ageMs <= lifetimeMs ? last : undefined, ageMs, reason, outageMs };
+      return { ...facts, ...classifySite(facts), backlog };
     });
+    const getIntervalMs = () => Math.min(intervalMs, lifetimeMs - OVERVIEW_MARGIN_MS - this.#durationMs);
     this.#poller.select(
       sites.length > 0 ? String(intervalMs) : undefined,
-      () => new Poller(() => this.#loadOverview(this.#pool, ""), intervalMs),
+      () => new Poller(() => this.#loadOverview(), getIntervalMs),
     );
     this.#unverifiedPoller.select(unverifiedName, (name) => {
       const pool = new NodePool(this.#pool.urls, this.#pool.token, true);
-      return new Poller(() => this.#loadOverview(pool, name), REPLY_LIFETIME_MS);
+      return new Poller(() => this.#loadLastState(pool, name), REPLY_LIFETIME_MS);
     });
   }
 }

@@ -1,7 +1,7 @@
 // Sums over sites. Each says what it leaves out.
 
 import { parseDuration } from "../api/wire.js";
-import { isSilenced } from "./alarm_list.js";
+import { isSilenced } from "./alarm_state.js";
 
 /** @import {Alarm, AlarmCounts} from "#messages" */
 /** @import {SiteRow} from "./fleet.js" */

@@ -1,17 +1,24 @@
-import { describeEnum } from "../api/wire.js";
+import { describeEnum, parseDuration } from "../api/wire.js";
 import { filterItems, parseSearch } from "../base/search.js";
 import { AnnouncementLog } from "./announcement_log.js";
 import { Poller, ResourceSlot } from "./poller.js";
 import { listReports } from "./replicas.js";
 import { getParameter } from "./route.js";
 import { StableOrder } from "./stable_order.js";
-import { filterTurbines } from "./turbines.js";
+import { STATE_NAMES, filterTurbines } from "./turbines.js";
 
 /** @import {DeviceHealth} from "#messages" */
 /** @import {NodePool} from "../api/node_pool.js" */
 /** @import {SiteState} from "./site.js" */
 /** @import {Badge} from "./values.js" */
-/** @typedef {Badge & {health: DeviceHealth}} HealthRow */
+/**
+ * @typedef {object} HealthFacts
+ * @property {DeviceHealth} health
+ * @property {string[]} problems Those of health, and those of its tile.
+ * @property {number} readingAgeMs The age of its readings, which grows if only its source is silent.
+ *
+ * @typedef {Badge & HealthFacts} HealthRow
+ */
 
 const HEALTH_INTERVAL_MS = 3000;
 const CONNECTION_LABELS = ["planned", "connected", "disconnected", "unreachable", "stale", "unknown"];
@@ -59,7 +66,7 @@ export class FleetHealth {
    * @returns {void}
    */
   update(site, isVisible) {
-    const { overview, status, replicas, turbines, linkSilenceMs } = site;
+    const { overview, status, replicas, turbines, linkSilence, linkProblems } = site;
     const { reply: { devices = [], gateways = [] } = {}, error } = this.poller;
     const [isKnown, reports] = [!error && !overview.isExpired, listReports(status)];
     this.gateways = gateways.map(({ gateway, reporting }) => {
@@ -69,22 +76,30 @@ export class FleetHealth {
       return { state: "stale", label: `${gateway} is ${isKnown ? "not reporting" : "unknown"}` };
     });
     this.shoreFaults = replicas.listFaults().map((label) => ({ state: "fault", label }));
-    const staleNames = new Set(turbines.filter(({ states }) => states[0] === "stale").map(({ name }) => name));
+    const turbineByName = new Map(turbines.map((turbine) => [turbine.name, turbine]));
     /** @type {(health: DeviceHealth) => string} */
     const getLabel = ({ device, state }) => {
-      if (!isKnown || state !== "CONNECTION_STATE_CONNECTED") {
-        return isKnown ? describeEnum(state) : "unknown";
+      if (!isKnown || linkSilence?.condition === "reconnecting") {
+        return "unknown";
       }
-      return linkSilenceMs !== undefined ? "unreachable" : staleNames.has(device) ? "stale" : "connected";
+      if (state !== "CONNECTION_STATE_CONNECTED") {
+        return describeEnum(state);
+      }
+      return linkSilence ? "unreachable" : turbineByName.get(device)?.states[0] === "stale" ? "stale" : "connected";
     };
     /** @type {HealthRow[]} */
     const rows = devices.map((health) => {
-      const label = getLabel(health);
-      return { health, label, state: label !== "connected" ? "stale" : health.problems.length > 0 ? "fault" : "fresh" };
+      const [label, turbine] = [getLabel(health), turbineByName.get(health.device)];
+      const { states = [], ageMs = Infinity, overview: { highLag = "" } = {} } = turbine ?? {};
+      const problems = [...health.problems, ...(states.includes("fault") ? [STATE_NAMES.fault.toLowerCase()] : [])];
+      // A slow channel's old sample is no silence, unless it is stale.
+      const readingAgeMs = highLag && states[0] !== "stale" ? parseDuration(highLag) + overview.elapsedMs : ageMs;
+      const state = label !== "connected" ? "stale" : problems.length > 0 ? "fault" : "fresh";
+      return { health, problems, readingAgeMs, label, state };
     });
     this.rowByKey = new Map(rows.map((row) => [row.health.device, row]));
     const problems = [...rows, ...this.gateways, ...this.shoreFaults].filter(({ state }) => state !== "fresh");
-    this.problemCount = isKnown ? problems.length : undefined;
+    this.problemCount = isKnown ? problems.length + linkProblems.length : undefined;
     this.#updateOrder(rows, isVisible ? (getParameter("health") ?? "") : undefined);
     this.#updateLog(site, isVisible);
   }
@@ -119,10 +134,10 @@ export class FleetHealth {
     }
     if (search !== undefined) {
       /** @type {(row: HealthRow) => number} */
-      const getRank = ({ health, state }) => (health.problems.length > 0 ? 0 : state === "fresh" ? 2 : 1);
+      const getRank = ({ problems, state }) => (problems.length > 0 ? 0 : state === "fresh" ? 2 : 1);
       const sorted = rows.toSorted((a, b) => getRank(a) - getRank(b));
-      const matches = filterItems(sorted, parseSearch(search, CONNECTION_LABELS), ({ health, label }) => ({
-        text: [health.device, health.version, health.channelList, ...health.problems].join(" "),
+      const matches = filterItems(sorted, parseSearch(search, CONNECTION_LABELS), ({ health, problems, label }) => ({
+        text: [health.device, health.version, health.channelList, ...problems].join(" "),
         tags: [label],
       }));
       this.matchCount = matches.length;

@@ -1,20 +1,22 @@
 import { SITE_TIMEOUT } from "../api/node_pool.js";
 import { SEVERITIES, parseTimestamp, toTimestamp } from "../api/wire.js";
-import { splitSearch } from "../base/search.js";
-import { listScopePatterns } from "./alarm_list.js";
+import { AlarmSearch, mergeSiteErrors } from "./alarm_search.js";
+import { sumTerms } from "./fleet_totals.js";
 import { Poller, ResourceSlot } from "./poller.js";
 import { getParameter, setParameters } from "./route.js";
 import { StableOrder } from "./stable_order.js";
 
-/** @import {AlarmEventFilter, AlarmEventKind, AlarmJournalEntry, Severity} from "#messages" */
+/** @import {AlarmEventKind, AlarmJournalEntry} from "#messages" */
 /** @import {SummarizeAlarmEventsResponse} from "#messages" */
 /** @import {NodePool} from "../api/node_pool.js" */
+/** @import {SearchFilter} from "./alarm_search.js" */
 /** @typedef {SummarizeAlarmEventsResponse & {fromMs: number, toMs: number}} JournalReply */
 
 const HOUR_MS = 3_600_000;
 export const PERIODS_H = [1, 8, 12, 24, 168];
 const DEFAULT_PERIOD_H = 12;
 const ENTRY_LIMIT = 1000;
+const FREQUENT_ALARM_COUNT = 10;
 const INTERVAL_MS = 5000;
 /** Each request scans the whole range of every site. */
 const FLEET_INTERVAL_MS = 15_000;
@@ -46,32 +48,22 @@ export function getPeriodEndMs() {
 }
 
 /**
- * @param {number} periodCount Negative for an earlier period.
- * @param {number} nowMs
- * @returns {void}
+ * @param {SummarizeAlarmEventsResponse[]} replies Those of a union's filters.
+ * @returns {SummarizeAlarmEventsResponse} The reply to the union. Its counts can have several of one class.
  */
-export function shiftPeriod(periodCount, nowMs) {
-  const endMs = (getPeriodEndMs() ?? nowMs) + periodCount * getPeriodHours() * HOUR_MS;
-  setParameters({ until: endMs < nowMs ? toTimestamp(endMs) : "" });
-}
-
-/**
- * @param {string} site
- * @returns {{streams: string[], filter: AlarmEventFilter}}
- */
-function createSelection(site) {
-  const { streams, words } = listScopePatterns(site, splitSearch(getParameter("journal") ?? ""));
-  /** @type {(word: string) => string[]} */
-  const listAlternatives = (word) => word.toLowerCase().split(",").filter(Boolean);
-  const severityWords = words.filter((word) => listAlternatives(word).every((term) => SEVERITIES.includes(term)));
-  const severities = severityWords.flatMap(listAlternatives).map((name) => `SEVERITY_${name.toUpperCase()}`);
-  const filter = {
-    kinds: /** @type {AlarmEventKind[]} */ (KIND_CHOICES[getKindChoice()].map((kind) => `ALARM_EVENT_KIND_${kind}`)),
-    severities: /** @type {Severity[]} */ (severities),
-    wordPatterns: words.filter((word) => !severityWords.includes(word)),
-    commandsOnly: getKindChoice() === "Commands",
+function mergeSummaries(replies) {
+  const entries = replies.flatMap((reply) => reply.entries);
+  const frequentAlarms = replies.flatMap((reply) => reply.frequentAlarms);
+  entries.sort((a, b) => parseTimestamp(b.event?.time) - parseTimestamp(a.event?.time));
+  frequentAlarms.sort((a, b) => Number(b.raiseCount) - Number(a.raiseCount));
+  return {
+    counts: replies.flatMap(({ counts }) => counts),
+    frequentAlarms: frequentAlarms.slice(0, FREQUENT_ALARM_COUNT),
+    entries: entries.slice(0, ENTRY_LIMIT),
+    entryCount: String(sumTerms(replies, ({ entryCount }) => Number(entryCount))),
+    unavailableSites: mergeSiteErrors(replies),
+    restoredSites: replies[0].restoredSites,
   };
-  return { streams, filter };
 }
 
 /** One period of the alarm journal, with its summary, and what the next shift takes over. */
@@ -85,6 +77,8 @@ export class Journal {
   #reply;
   #liveKeys = /** @type {string[]} */ ([]);
   #nowMs = 0;
+  /** The time at which the user has left the present. A step back to it returns to the present. */
+  #liveEndMs = 0;
   #pool;
   #site;
 
@@ -106,20 +100,52 @@ export class Journal {
   }
 
   /**
+   * @param {number} periodCount Negative for an earlier period.
+   * @returns {void}
+   */
+  shiftPeriod(periodCount) {
+    if (getPeriodEndMs() === undefined) {
+      this.#liveEndMs = Math.floor(this.#nowMs);
+    }
+    const endMs = (getPeriodEndMs() ?? this.#liveEndMs) + periodCount * getPeriodHours() * HOUR_MS;
+    setParameters({ until: endMs < this.#nowMs && endMs !== this.#liveEndMs ? toTimestamp(endMs) : "" });
+  }
+
+  /**
+   * @param {AlarmSearch} search
+   * @param {string} choice A key of KIND_CHOICES.
+   * @param {number} hours
+   * @param {number | undefined} endMs
+   * @returns {Promise<JournalReply>}
+   */
+  async #loadSummary(search, choice, hours, endMs) {
+    const toMs = endMs ?? this.#nowMs;
+    const fromMs = toMs - hours * HOUR_MS;
+    const range = { from: toTimestamp(fromMs), to: endMs === undefined ? undefined : toTimestamp(endMs) };
+    const kinds = /** @type {AlarmEventKind[]} */ (KIND_CHOICES[choice].map((kind) => `ALARM_EVENT_KIND_${kind}`));
+    /** @type {(filter: SearchFilter) => Promise<SummarizeAlarmEventsResponse>} */
+    const summarizeEvents = ({ severities = [], wordPatterns = [] }) => {
+      const filter = { kinds, severities, wordPatterns, commandsOnly: choice === "Commands" };
+      const request = { streams: search.streams, filter, ...range, entryLimit: ENTRY_LIMIT };
+      return this.#pool.call("SummarizeAlarmEvents", request);
+    };
+    const { reply } = await search.run(
+      async (union) => mergeSummaries(await Promise.all(union.map(summarizeEvents))),
+      ({ entries }) => entries.length > 0,
+    );
+    return { ...reply, fromMs, toMs };
+  }
+
+  /**
    * @param {number} nowMs Cluster time.
    * @returns {void}
    */
   update(nowMs) {
-    const [selection, hours, endMs] = [createSelection(this.#site), getPeriodHours(), getPeriodEndMs()];
-    const loadSummary = async () => {
-      const toMs = endMs ?? this.#nowMs;
-      const fromMs = toMs - hours * HOUR_MS;
-      const range = { from: toTimestamp(fromMs), to: endMs === undefined ? undefined : toTimestamp(endMs) };
-      const reply = await this.#pool.call("SummarizeAlarmEvents", { ...selection, ...range, entryLimit: ENTRY_LIMIT });
-      return { ...reply, fromMs, toMs };
-    };
+    const [text, choice, hours, endMs] = [getParameter("journal"), getKindChoice(), getPeriodHours(), getPeriodEndMs()];
     this.#nowMs = nowMs;
-    const poller = this.summary.select(JSON.stringify([selection, hours, endMs]), () => {
+    const poller = this.summary.select(JSON.stringify([text, choice, hours, endMs]), () => {
+      const search = new AlarmSearch(this.#site, text ?? "", SEVERITIES);
+      const loadSummary = () => this.#loadSummary(search, choice, hours, endMs);
       this.order.reset();
       return new Poller(loadSummary, this.#site === "*" ? FLEET_INTERVAL_MS : INTERVAL_MS);
     });

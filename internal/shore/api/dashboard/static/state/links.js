@@ -33,8 +33,8 @@ function describeUsage(usedBytes, budget, period) {
 
 /**
  * @param {Link} link
- * @param {boolean} isExpired Whether the status that has link is too old to describe the present.
- * @returns {Badge}
+ * @param {boolean} isExpired Whether the report that has link is too old to describe the present.
+ * @returns {Badge & {summary: string}} summary leaves out the bytes.
  */
 export function describeLink(link, isExpired) {
   const [state, stateName] = (!isExpired && STATES[link.state]) || ["stale", "unknown"];
@@ -45,19 +45,23 @@ export function describeLink(link, isExpired) {
     remainingMs !== undefined && (remainingMs > 0 ? `runs out in ≈ ${formatAge(remainingMs)}` : "budget used up"),
     link.minDelayRefuted && "min_delay ignored",
   ]);
+  const summary = joinParts([`${link.name} ${stateName}`, problems]);
   const label = joinParts([
-    `${link.name} ${stateName}`,
-    problems,
+    summary,
     dailyBudget > 0 && describeUsage(Number(link.dayBytes), dailyBudget, "today"),
     (monthlyBudget > 0 || dailyBudget === 0) && describeUsage(Number(link.monthBytes), monthlyBudget, "this month"),
   ]);
-  return { state: problems && state !== "stale" ? "fault" : state, label };
+  return { state: problems && state !== "stale" ? "fault" : state, label, summary };
 }
 
 /**
  * @param {Link[]} links Those of a current status.
- * @returns {Badge | undefined} The first that is neither active nor on standby, or has a problem.
+ * @returns {ReturnType<typeof describeLink>[]} Those that are neither active nor on standby, or have a problem.
+ *   Faults are first.
  */
-export function findLinkProblem(links) {
-  return links.map((link) => describeLink(link, false)).find(({ state }) => state !== "fresh");
+export function listLinkProblems(links) {
+  return links
+    .map((link) => describeLink(link, false))
+    .filter(({ state }) => state !== "fresh")
+    .sort((a, b) => Number(b.state === "fault") - Number(a.state === "fault"));
 }

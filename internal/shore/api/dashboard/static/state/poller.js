@@ -37,16 +37,17 @@ export class Poller {
 
   /**
    * @param {() => Promise<Reply>} load
-   * @param {number} intervalMs
+   * @param {number | (() => number)} interval Milliseconds from the start of one request to that of the next.
    * @param {(reply: Reply) => (string | undefined)[]} [listFreshDurations] The times until parts of a
    *   reply turn stale. The next request precedes the first, so that polling does not cause staleness.
    */
-  constructor(load, intervalMs, listFreshDurations = () => []) {
+  constructor(load, interval, listFreshDurations = () => []) {
     this.#run(load, () => {
       const durations = this.reply === undefined ? [] : listFreshDurations(this.reply);
       const freshMs = Math.min(
         ...durations.map((duration) => parseDuration(duration)).filter((durationMs) => durationMs > 0),
       );
+      const intervalMs = typeof interval === "number" ? interval : interval();
       return Math.min(intervalMs, Math.max(freshMs - REFRESH_MARGIN_MS, MIN_INTERVAL_MS));
     });
   }

@@ -98,7 +98,7 @@ export class FarmPower {
     if (staleCount > 0 && staleCount < aggregate.memberCount) {
       // The twin's sum includes stale values, so one stopped turbine would leave no current figure for the others.
       const { values } = await this.#pool.getValues(streams);
-      const current = selectComparable(values, { elapsedMs: 0, isExpired: false });
+      const current = selectComparable(values);
       if (current.length > 0) {
         return { aggregate: sumValues(current), turbineCount, staleCount: values.filter(({ stale }) => stale).length };
       }

@@ -3,6 +3,7 @@
 import { describeEnum, parseDuration, parseTimestamp } from "../api/wire.js";
 import { formatCount, formatReading, formatSampleTime, formatTime, formatTimeBound } from "../base/format.js";
 import { CHANGED_CHANNEL_STATUS } from "./series.js";
+import { findStateName } from "./turbine_details.js";
 
 /** @import {Estimate} from "#messages" */
 /** @import {HistoryWindow, Point, Reading, Series} from "./series.js" */
@@ -63,15 +64,26 @@ function describeEstimate(estimate, minBound = 0) {
 }
 
 /**
+ * @param {string | undefined} states As in Series.
+ * @param {string} code
+ * @returns {string | undefined} The code's name with its number, if it has one.
+ */
+function describeNamedState(states, code) {
+  const name = states ? findStateName(states, { intValue: code }) : code;
+  return name === code ? undefined : `${name} (${code})`;
+}
+
+/**
  * @param {HistoryWindow} window
- * @param {boolean} isInteger
+ * @param {Series} series
  * @param {string} unit
  * @returns {string}
  */
-function describeWindow({ mean, minimum, maximum, meanStatus }, isInteger, unit) {
+function describeWindow({ mean, minimum, maximum, meanStatus }, { isInteger, states }, unit) {
   const extremes = minimum && maximum ? `, min ${describeEstimate(minimum)}, max ${describeEstimate(maximum)}` : "";
   if (meanStatus === "MEAN_STATUS_CODE") {
-    return minimum?.value === maximum?.value ? `code ${minimum?.value}` : `codes ${minimum?.value} to ${maximum?.value}`;
+    const codes = [...new Set([String(minimum?.value), String(maximum?.value)])];
+    return codes.map((code) => describeNamedState(states, code) ?? `code ${code}`).join(" to ");
   }
   if (!mean) {
     const reason = meanStatus === CHANGED_CHANNEL_STATUS ? meanStatus : "the values fit in no half circle";
@@ -90,15 +102,16 @@ function describeWindow({ mean, minimum, maximum, meanStatus }, isInteger, unit)
 /**
  * @param {Point} point A point with a reading.
  * @param {string} unit
+ * @param {string | undefined} states As in Series.
  * @returns {string}
  */
-function describeSample(point, unit) {
+function describeSample(point, unit, states) {
   const reading = /** @type {Reading} */ (point.reading);
   const { value, bound } = formatReading(reading);
   const { quality, held, disputedValue } = reading;
   const stored = disputedValue === undefined ? "" : `, stored as ${disputedValue} ${unit}`;
-  const text =
-    point.value === null ? describeEnum(quality) + stored : `${value} ${bound} ${unit}${held ? " (held)" : ""}`;
+  const number = (reading.bound === 0 && describeNamedState(states, value)) || `${value} ${bound} ${unit}`;
+  const text = point.value === null ? describeEnum(quality) + stored : `${number}${held ? " (held)" : ""}`;
   return `${formatSampleTime(point.timeMs)}${formatTimeBound(reading)}  ${text}`;
 }
 
@@ -108,23 +121,26 @@ function describeSample(point, unit) {
  * @param {string} unit
  * @returns {string}
  */
-export function describePoint({ points, gaps, isInteger }, timeMs, unit) {
+export function describePoint(series, timeMs, unit) {
+  const { points, gaps, windowMs, states } = series;
   const gap = gaps.find(({ fromMs, toMs }) => fromMs <= timeMs && timeMs < toMs);
   const point = points.findLast((point) => point.timeMs <= timeMs);
   if (point?.window) {
-    const text = describeWindow(point.window, isInteger, unit).trim();
-    const time = formatTime(parseTimestamp(point.window.from)) + formatTimeBound(point.window);
+    const text = describeWindow(point.window, series, unit).trim();
+    const [fromMs, toMs] = [parseTimestamp(point.window.from), parseTimestamp(point.window.to)];
+    const length = toMs - fromMs < windowMs ? ` (only ${formatCount((toMs - fromMs) / 1000, "second")})` : "";
+    const time = formatTime(fromMs) + formatTimeBound(point.window) + length;
     return `${time}  ${text}${gap ? `, ${gap.label}` : ""}`;
   }
   // Pending gaps leave each sample of a decimated lane a single millisecond, which no pointer can hit.
   const before = gap?.label === "pending" && points.find(({ timeMs, reading }) => reading && timeMs === gap.fromMs - 1);
   if (before) {
-    return `${describeSample(before, unit)}, then pending`;
+    return `${describeSample(before, unit, states)}, then pending`;
   }
   if (!point?.reading || (gap && point.reading.disputedValue === undefined)) {
     return `${formatTime(timeMs)}  ${gap?.label ?? "no data"}`;
   }
-  return describeSample(point, unit);
+  return describeSample(point, unit, states);
 }
 
 /**

@@ -2,12 +2,18 @@ import { NodePool, describeError } from "../api/node_pool.js";
 import { parseDuration, parseTimestamp } from "../api/wire.js";
 import { getElapsedMs, getNowMs } from "../base/clock.js";
 import { Poller } from "./poller.js";
+import { isReportOverdue } from "./site_condition.js";
 
-/** @import {SiteStatus} from "#messages" */
+/** @import {ReplicaStatus, SiteStatus} from "#messages" */
 /** @import {Badge} from "./values.js" */
 /**
- * @typedef {{status: SiteStatus, elapsedMs: number, isExpired: boolean, entryTimeMs: number,
- *   clusterTimeMs: number}} AgedStatus
+ * @typedef {object} AgedStatus
+ * @property {SiteStatus} status
+ * @property {number} elapsedMs
+ * @property {boolean} isExpired
+ * @property {number} entryTimeMs
+ * @property {number} entryAgeMs It is infinite if the replica cannot tell.
+ * @property {number} clusterTimeMs It is too early if entryAgeMs is infinite.
  */
 
 const STATUS_INTERVAL_MS = 500;
@@ -15,10 +21,6 @@ const STATUS_INTERVAL_MS = 500;
 const ROUND_TRIP_COUNT = 10;
 /** Replicas on one LAN differ by less. */
 const NEARER_MARGIN_MS = 10;
-/** A gateway reports every second, unless the link is down. */
-export const GATEWAY_REPORT_LIFETIME_MS = 4000;
-/** One without devices reports every 5 s. */
-export const STANDBY_REPORT_LIFETIME_MS = 8000;
 
 /**
  * @param {AgedStatus | undefined} newest
@@ -28,19 +30,8 @@ export function listReports(newest) {
   const gateways = newest && !newest.isExpired ? newest.status.gateways : [];
   return gateways.map(({ name, age, deviceCount }) => {
     const ageMs = parseDuration(age) + (newest?.elapsedMs ?? 0);
-    const lifetimeMs = Number(deviceCount) > 0 ? GATEWAY_REPORT_LIFETIME_MS : STANDBY_REPORT_LIFETIME_MS;
-    return { name, ageMs, isOverdue: ageMs > lifetimeMs };
+    return { name, ageMs, isOverdue: isReportOverdue(ageMs, Number(deviceCount) > 0) };
   });
-}
-
-/**
- * @param {AgedStatus | undefined} newest
- * @returns {number | undefined} How long no gateway has reported, if a current status shows the link to be down.
- */
-export function getLinkSilenceMs(newest) {
-  const reports = listReports(newest);
-  const silenceMs = Math.min(...reports.map(({ ageMs }) => ageMs));
-  return reports.some(({ isOverdue }) => isOverdue) && silenceMs > GATEWAY_REPORT_LIFETIME_MS ? silenceMs : undefined;
 }
 
 /** Asks each of a site's replicas for its own status. */
@@ -124,12 +115,15 @@ export class ReplicaMonitor {
     for (const { reply: status, elapsedMs, isExpired } of this.#pollerByUrl.values()) {
       const entryTimeMs = parseTimestamp(status?.time);
       if (status && entryTimeMs > (newest?.entryTimeMs ?? 0)) {
+        // The bound can be seconds too high after a pause, and a ready replica has a recent entry.
+        const ageMs = (status.replica?.ready ? 0 : parseDuration(status.entryAge)) + elapsedMs;
         newest = {
           status,
           elapsedMs,
           isExpired: isExpired || !status.replica?.ready,
           entryTimeMs,
-          clusterTimeMs: entryTimeMs + elapsedMs,
+          entryAgeMs: status.entryAge || status.replica?.ready ? ageMs : Infinity,
+          clusterTimeMs: entryTimeMs + ageMs,
         };
       }
     }
@@ -156,17 +150,26 @@ export class ReplicaMonitor {
     });
   }
 
-  /** @returns {string[]} What any ready replica misses. One that is cut off would name all of its peers. */
+  /** @returns {ReplicaStatus[]} One that is cut off would name all of its peers as missing. */
+  #listReadyReplicas() {
+    return [...this.#pollerByUrl.values()].flatMap(({ reply, error, isExpired }) =>
+      !error && !isExpired && reply?.replica?.ready ? [reply.replica] : [],
+    );
+  }
+
+  /** @returns {string[]} */
+  listMissingTwins() {
+    return [...new Set(this.#listReadyReplicas().flatMap(({ missingTwins }) => missingTwins))].toSorted();
+  }
+
+  /** @returns {string[]} What any ready replica misses. */
   listFaults() {
-    const faults = [...this.#pollerByUrl.values()].flatMap(({ reply, error, isExpired }) => {
-      if (error || isExpired || !reply?.replica?.ready) {
-        return [];
-      }
-      return [
-        ...reply.replica.missingTwins.map((twin) => `${twin} is missing; stop no other twin`),
-        ...reply.replica.brokenPaths.map(({ source, twin }) => `${source} does not reach ${twin}`),
-      ];
-    });
+    const faults = [
+      ...this.listMissingTwins().map((twin) => `${twin} is missing; stop no other twin`),
+      ...this.#listReadyReplicas().flatMap(({ brokenPaths }) =>
+        brokenPaths.map(({ source, twin }) => `${source} does not reach ${twin}`),
+      ),
+    ];
     return [...new Set(faults)].toSorted();
   }
 

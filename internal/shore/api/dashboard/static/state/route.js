@@ -60,6 +60,11 @@ export function setParameters(changes) {
   notifyChange();
 }
 
+/** @returns {void} */
+export function clearParameters() {
+  history.replaceState(null, "", "#");
+}
+
 /**
  * Adds an entry to the browser's history, so that Back undoes changes.
  * @param {Changes} changes

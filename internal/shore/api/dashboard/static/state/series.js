@@ -33,6 +33,7 @@ import { getElapsedMs, getNowMs } from "../base/clock.js";
  * @property {number} [transitFromMs] Samples from before this time are no longer in transit.
  * @property {number} windowMs 0 if the points are samples. The windows at the ends of the range can be shorter.
  * @property {boolean} isInteger Integers are states or counts, so no value between two of them is shown.
+ * @property {string} [states] The names of its numbers, as in ChannelDefinition.
  *
  * @typedef {{name: string, unit: string, color: string, series: Series}} Trace One stream of the trend.
  */
@@ -52,7 +53,8 @@ const WINDOW_RELOAD_MS = 30_000;
 /** The next sample leaves no gap within this many of the channel's intervals, which staleAfter exceeds. */
 const MAX_SAMPLE_SPACING = 1.5;
 const OTHER_UNIT_LABEL = "other unit";
-export const NO_DATA_LABEL = "no data";
+const NO_DATA_LABEL = "no data";
+export const UNRECEIVED_LABEL = "not received yet";
 /** The meanStatus of a window that has readings of several series. */
 export const CHANGED_CHANNEL_STATUS = "the channel was changed";
 const BAD_SAMPLES_LABEL = "bad samples";
@@ -60,6 +62,8 @@ const BAD_SAMPLES_LABEL = "bad samples";
 const MAX_EXPLAINED_SAMPLE_COUNT = 20_000;
 /** A missing sample counts as in transit for this long, or until its stream is stale. */
 const MAX_TRANSIT_MS = 10_000;
+/** History ends at the twin's present, which can be this much before the page's. */
+const MAX_CLOCK_LEAD_MS = 2000;
 
 /**
  * @param {number} timeMs
@@ -282,6 +286,10 @@ export class SeriesLoader {
   /** @type {Series | undefined} */
   #series;
   #reloadedMs = -Infinity;
+  /** @type {string | undefined} As in Series. Undefined until it is known. */
+  #states;
+  /** The cluster time of the last load. */
+  #nowMs = Infinity;
 
   /**
    * @param {NodePool} pool
@@ -304,6 +312,7 @@ export class SeriesLoader {
    * @returns {Promise<Series>}
    */
   async load(range) {
+    this.#nowMs = range.nowMs;
     const toMs = Math.round(range.toMs);
     const fromMs = toMs - this.lengthMs;
     const hasSamples = this.lengthMs <= MAX_SAMPLE_RANGE_MS;
@@ -321,8 +330,31 @@ export class SeriesLoader {
         this.#series = await this.#loadSamples(fromMs, toMs, margins);
       }
     }
+    this.#series.states = this.#states ??= await this.#loadStates();
     this.#series.transitFromMs ??= range.nowMs - this.transitMs;
     return this.#series;
+  }
+
+  /** @returns {Promise<string>} Empty also after a failure, because the numbers are right without their names. */
+  async #loadStates() {
+    const reply = await this.pool.call("ListStreams", { streams: [this.stream] }).catch(() => undefined);
+    return reply?.devices[0]?.channels.find(({ unit }) => unit === this.unit)?.states ?? "";
+  }
+
+  /**
+   * History has the reason "no data" also for a time after the stream's newest sample, whose readings can still arrive.
+   * @param {Pick<Series, "points" | "gaps">} history
+   * @returns {Promise<Span[]>} Its gaps.
+   */
+  async #markUnreceived({ points, gaps }) {
+    const last = gaps.at(-1);
+    if (last?.label !== NO_DATA_LABEL || points.some(({ timeMs }) => timeMs >= last.toMs)) {
+      return gaps;
+    }
+    const isAfterNewest =
+      last.toMs >= this.#nowMs - MAX_CLOCK_LEAD_MS ||
+      parseTimestamp((await this.pool.getValues([this.stream], true)).values[0]?.asOf) <= last.fromMs;
+    return isAfterNewest ? gaps.with(-1, { ...last, label: UNRECEIVED_LABEL }) : gaps;
   }
 
   /**
@@ -338,7 +370,8 @@ export class SeriesLoader {
       pages.push(...reply.series);
       request.pageToken = reply.nextPageToken;
     } while (request.pageToken !== "");
-    return convertSampleSeries(pages, this.unit, toMs);
+    const history = convertSampleSeries(pages, this.unit, toMs);
+    return { ...history, gaps: await this.#markUnreceived(history) };
   }
 
   /**

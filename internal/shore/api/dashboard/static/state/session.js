@@ -6,16 +6,18 @@ import { Demo } from "./demo.js";
 import { FleetState } from "./fleet.js";
 import { sumAlarms } from "./fleet_totals.js";
 import { Poller, ResourceSlot } from "./poller.js";
-import { SPANNING_VIEWS, getParameter, getView, setParameters } from "./route.js";
+import { RedundancyMonitor } from "./redundancy.js";
+import { SPANNING_VIEWS, clearParameters, getParameter, getView, setParameters } from "./route.js";
 import { SiteState } from "./site.js";
 import { SiteList } from "./site_list.js";
 
-/** @import {Site} from "#messages" */
+/** @import {ListSitesResponse, Site} from "#messages" */
 
 const SITES_INTERVAL_MS = 2000;
 const QUORUM_INTERVAL_MS = 500;
 /** After a move to the nearest replica has been undone by a failure, the next one waits this long. */
 const MOVE_INTERVAL_MS = 10_000;
+const CALLER_KEY = "twinsync-caller";
 const LOOPBACK_HOSTS = ["localhost", "127.0.0.1", "[::1]"];
 
 /**
@@ -27,6 +29,20 @@ function selectReachableUrls(urls) {
   const reachable = urls.filter((url) => url.startsWith("https:") || LOOPBACK_HOSTS.includes(location.hostname));
   // Equal origins must compare equal, whatever the letter case of a host in the plan.
   return reachable.length > 0 ? reachable.map((url) => new URL(url).origin) : [location.origin];
+}
+
+/**
+ * After a handover, the URL can name a site that only the tab's previous user may see. A user's own link to such a site
+ * stays, so that no other site is taken for it.
+ * @param {ListSitesResponse} reply
+ * @returns {void}
+ */
+function forgetPreviousSelection({ caller, sites }) {
+  const [isHandover, site] = [(sessionStorage.getItem(CALLER_KEY) ?? caller) !== caller, getParameter("site")];
+  sessionStorage.setItem(CALLER_KEY, caller);
+  if (isHandover && (site ? !sites.some(({ name }) => name === site) : getView() === "fleet")) {
+    clearParameters();
+  }
 }
 
 /** Everything that belongs to one token, from sign-in to sign-out. */
@@ -46,6 +62,11 @@ export class Session {
   annunciator = new Annunciator();
   /** Cluster time, or 0 if it is unknown. */
   nowMs = 0;
+  /** If not, nowMs counts from a log entry of unknown age. */
+  isTimeKnown = false;
+  /** @type {string[]} Those of the sites that are shown. */
+  missingTwins = [];
+  #redundancy;
   /** @type {string | undefined} The site whose unverified state the user has asked for. */
   #unverifiedName;
   /** @type {ResourceSlot<Poller<unknown>>} While the page is unverified, it gets a reply once the site serves again. */
@@ -60,6 +81,7 @@ export class Session {
     this.pool = pool;
     this.demo = demoUrl === "" ? undefined : new Demo(demoUrl, pool.token);
     this.fleet = new FleetState(pool);
+    this.#redundancy = new RedundancyMonitor(pool);
     this.sites = new Poller(() => pool.call("ListSites", {}), SITES_INTERVAL_MS);
   }
 
@@ -68,6 +90,7 @@ export class Session {
     this.sites.stop();
     this.site.stop();
     this.fleet.stop();
+    this.#redundancy.stop();
     this.alarms.stop();
     this.#quorumProbe.stop();
   }
@@ -100,6 +123,9 @@ export class Session {
   update() {
     const sites = this.sites.reply?.sites ?? [];
     const isFirstList = this.defaultName === undefined;
+    if (isFirstList && this.sites.reply) {
+      forgetPreviousSelection(this.sites.reply);
+    }
     if (isFirstList && this.hasSeveralSites && location.hash.length <= 1) {
       setParameters({ view: "fleet" });
     }
@@ -107,10 +133,14 @@ export class Session {
     const names = [getParameter("site"), this.defaultName, sites[0]?.name];
     this.defaultName = names.find((candidate) => sites.some(({ name }) => name === candidate));
     this.siteName = this.spansSites ? undefined : (getParameter("site") ?? this.defaultName);
+    this.fleet.update(sites, this.#unverifiedName);
     this.#updateSite(sites);
-    const [fleet, site] = [this.fleet, this.site.current];
-    fleet.update(sites, this.#unverifiedName);
-    this.nowMs = site?.range.nowMs || Math.max(fleet.estimateClusterTimeMs(), this.nowMs);
+    const [fleet, site, fleetTimeMs] = [this.fleet, this.site.current, this.fleet.estimateClusterTimeMs()];
+    const [siteTimeMs, hasSiteTime] = [site?.range.nowMs ?? 0, Number.isFinite(site?.status?.entryAgeMs)];
+    this.nowMs = Math.max(siteTimeMs, hasSiteTime ? 0 : fleetTimeMs, this.nowMs);
+    this.isTimeKnown ||= hasSiteTime || fleetTimeMs > 0;
+    this.#redundancy.update(this.spansSites ? sites : []);
+    this.missingTwins = (site?.replicas ?? this.#redundancy).listMissingTwins();
     this.fleetAlarms = sumAlarms(fleet.rows);
     this.shownAlarms = site ? sumAlarms(fleet.rows.filter(({ name }) => name === site.name)) : this.fleetAlarms;
     this.annunciator.update(this.fleetAlarms.criticalUnacknowledgedCount > 0);
@@ -150,6 +180,6 @@ export class Session {
     if (nearestUrl !== this.pool.currentUrl && getElapsedMs(this.#movedMs) > MOVE_INTERVAL_MS) {
       [this.pool.currentUrl, this.#movedMs] = [nearestUrl, getNowMs()];
     }
-    site?.update();
+    site?.update(this.fleet.rows.find(({ name }) => name === site.name));
   }
 }

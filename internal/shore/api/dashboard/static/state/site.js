@@ -1,9 +1,13 @@
+import { ApiError, describeError } from "../api/node_pool.js";
+import { parseDuration } from "../api/wire.js";
 import { CostMeasurement } from "./costs.js";
 import { FarmState } from "./farm.js";
 import { FleetHealth } from "./health.js";
+import { listLinkProblems } from "./links.js";
 import { Poller, ResourceSlot } from "./poller.js";
-import { ReplicaMonitor, getLinkSilenceMs } from "./replicas.js";
+import { ReplicaMonitor, listReports } from "./replicas.js";
 import { getView } from "./route.js";
+import { findLinkSilence } from "./site_condition.js";
 import { TimeRange } from "./time_range.js";
 import { TrendState } from "./trend.js";
 import { TurbineDetails } from "./turbine_details.js";
@@ -13,6 +17,7 @@ import { followDeviceValues, listChannelRows } from "./values.js";
 /** @import {NodePool} from "../api/node_pool.js" */
 /** @import {Demo} from "./demo.js" */
 /** @import {AgedStatus} from "./replicas.js" */
+/** @import {LinkSilence, SiteFacts} from "./site_condition.js" */
 /** @import {Turbine} from "./turbines.js" */
 /** @import {ChannelRow, ReceivedValue} from "./values.js" */
 
@@ -26,8 +31,12 @@ export class SiteState {
   turbines = [];
   /** @type {AgedStatus | undefined} */
   status;
-  /** @type {number | undefined} Undefined unless the link is down. */
-  linkSilenceMs;
+  /** @type {{ageMs: number, startMs: number, reason: string} | undefined} Set while no replica serves the site. */
+  outage;
+  /** @type {LinkSilence | undefined} */
+  linkSilence;
+  /** @type {ReturnType<typeof listLinkProblems>} Empty unless the gateways report. */
+  linkProblems = [];
   /** @type {string | undefined} The first turbine that has channels. */
   firstDevice;
   /** @type {ChannelRow[]} The channels of firstDevice, which the page offers whichever turbine is selected. */
@@ -63,16 +72,48 @@ export class SiteState {
     [...shared, this.health, this.trend, this.farm].forEach((resource) => resource.stop());
   }
 
+  /** @returns {SiteState["outage"]} startMs is cluster time, or 0 if that is unknown. ageMs can be infinite. */
+  #findOutage() {
+    const { overview, status, range, replicas } = this;
+    if (!overview.isExpired) {
+      return undefined;
+    }
+    const unready = replicas.listReplicas().find(({ state }) => state === "fault");
+    const reason = overview.error instanceof ApiError || !unready ? describeError(overview.error) : unready.label;
+    if (overview.reply && !overview.reply.unverified) {
+      return { ageMs: overview.elapsedMs, startMs: Math.max(range.nowMs - overview.elapsedMs, 0), reason };
+    }
+    // The page has not seen the outage begin, but the log has stood still since.
+    const ageMs = Math.max(status?.entryAgeMs ?? Infinity, overview.elapsedMs);
+    return { ageMs, startMs: status?.isExpired ? status.entryTimeMs : 0, reason };
+  }
+
   /**
-   * Ages the replies, and starts and stops requests to match the URL.
+   * @param {SiteFacts | undefined} facts
    * @returns {void}
    */
-  update() {
+  #updateLink(facts) {
+    const { current, ageMs = 0, outageMs = 0 } = facts ?? {};
+    const agesMs = listReports(this.status).map((report) => report.ageMs);
+    const { gatewayTotals, links = [] } = this.status?.status ?? {};
+    // The fleet's overview can have a newer report, with which outageMs has ended.
+    const silenceMs = Math.min(...agesMs, current?.reportAge ? parseDuration(current.reportAge) + ageMs : Infinity);
+    this.linkSilence = agesMs.length > 0 ? findLinkSilence(silenceMs, Boolean(gatewayTotals), outageMs) : undefined;
+    this.linkProblems = agesMs.length > 0 && !this.linkSilence ? listLinkProblems(links) : [];
+  }
+
+  /**
+   * Ages the replies, and starts and stops requests to match the URL.
+   * @param {SiteFacts | undefined} facts The fleet's view of the site.
+   * @returns {void}
+   */
+  update(facts) {
     const { pool, name, overview } = this;
     const view = getView();
     this.status = this.replicas.getNewestStatus();
-    this.linkSilenceMs = getLinkSilenceMs(this.status);
     this.range.update(this.replicas.estimateClusterTimeMs());
+    this.outage = this.#findOutage();
+    this.#updateLink(facts);
     this.turbines = listTurbines(overview.reply?.devices ?? [], overview, this.details);
     this.firstDevice = overview.reply?.devices.find(
       ({ freshCount, widenedCount, badCount, staleCount }) => freshCount + widenedCount + badCount + staleCount > 0,

@@ -2,13 +2,24 @@ import { SEVERITIES } from "../api/wire.js";
 import { filterItems, listLabelTags, parseSearch } from "../base/search.js";
 import { getActiveSeverity, getCurrentTotals } from "./fleet.js";
 import { getParameter } from "./route.js";
+import { isLinkSilent } from "./site_condition.js";
 import { getSorting, sortItems } from "./sorting.js";
 import { StableOrder } from "./stable_order.js";
 
-/** @import {SiteCondition, SiteRow} from "./fleet.js" */
+/** @import {SiteRow} from "./fleet.js" */
+/** @import {SiteCondition} from "./site_condition.js" */
 
 /** @type {SiteCondition[]} The worst first. */
-const CONDITIONS = ["unavailable", "link down", "stale", "partly stale", "no turbines", "degraded", "fresh"];
+const CONDITIONS = [
+  "unavailable",
+  "reconnecting",
+  "link down",
+  "stale",
+  "partly stale",
+  "no turbines",
+  "degraded",
+  "fresh",
+];
 
 /** @type {(row: SiteRow) => number} */
 const getSeverityRank = (row) => SEVERITIES.length - 1 - SEVERITIES.indexOf(getActiveSeverity(row));
@@ -18,7 +29,7 @@ const getSeverityRank = (row) => SEVERITIES.length - 1 - SEVERITIES.indexOf(getA
  * @returns {number} A site whose alarms cannot be known follows only those with a critical one.
  */
 function getUrgencyRank(row) {
-  const isBlind = row.state === "stale" || row.condition === "link down";
+  const isBlind = row.state === "stale" || isLinkSilent(row);
   const rank = getActiveSeverity(row) === "critical" ? 0 : isBlind ? 1 : 1 + getSeverityRank(row);
   return (rank * 2 + Number(!row.last?.alarmCounts?.unacknowledgedCount)) * 10 + CONDITIONS.indexOf(row.condition);
 }

@@ -83,6 +83,10 @@ export class TrendState {
       text.split(",").flatMap((pattern) => pattern.trim() || []),
     );
     const streams = devices.flatMap((device) => channels.map((channel) => `${this.#site}/${device}/${channel}`));
+    if (streams.length === 0) {
+      this.problem = "Type at least one turbine and one channel.";
+      return;
+    }
     const reply = await this.#reportFailure(this.#pool.getValues(streams));
     if (reply) {
       this.addStreams(reply.values.map(({ stream }) => stream.slice(stream.indexOf("/") + 1)));

@@ -11,7 +11,7 @@ const STATE_CHANNEL_PATTERN = /^(operating_state|turbine_state|state|status|WTUR
 
 /**
  * @param {string} states As in "Running=1|Stopped=0".
- * @param {Value} value
+ * @param {Pick<Value, "value" | "intValue">} value
  * @returns {string} The name of value's number, or that number.
  */
 export function findStateName(states, { value, intValue }) {

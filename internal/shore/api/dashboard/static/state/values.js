@@ -128,14 +128,14 @@ export const getNumber = ({ value, intValue }) => Number(value ?? intValue);
 
 /**
  * @param {Value[]} values
- * @param {ReplyAge} reply The state of the reply that holds values.
- * @returns {Value[]} Those that are not stale, have a number and are in the most common unit, in ascending order.
+ * @returns {Value[]} Those that their reply does not call stale, have a number and are in the most common unit, in
+ *   ascending order.
  */
-export function selectComparable(values, reply) {
+export function selectComparable(values) {
   /** @type {Map<string, Value[]>} */
   const valuesByUnit = new Map(values.map(({ unit }) => [unit, []]));
   for (const value of values) {
-    if (value.quality === "QUALITY_GOOD" && getValueState(value, reply).state !== "stale") {
+    if (value.quality === "QUALITY_GOOD" && getValueState(value, { elapsedMs: 0, isExpired: false }).state !== "stale") {
       valuesByUnit.get(value.unit)?.push(value);
     }
   }

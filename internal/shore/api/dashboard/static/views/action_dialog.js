@@ -1,5 +1,5 @@
 import { splitStream } from "../api/wire.js";
-import { formatCount, formatMinute, formatNames, formatNumber, joinParts } from "../base/format.js";
+import { formatCount, formatEnd, formatNames, formatNumber, joinParts } from "../base/format.js";
 import { DURATION_UNITS_MS } from "../state/action_draft.js";
 import { h } from "../third_party/preact/preact.mjs";
 import { Select, SeverityChip, getInputValue } from "./controls.js";
@@ -88,7 +88,7 @@ function renderDuration(draft, nowMs) {
       selected: draft.unit,
       onSelect: (unit) => (draft.unit = /** @type {ActionDraft["unit"]} */ (unit)),
     }),
-    h("span", { id: "draft-end", class: "muted" }, endMs > 0 && `until ${formatMinute(endMs)} UTC`),
+    h("span", { id: "draft-end", class: "muted" }, endMs > 0 && `until ${formatEnd(endMs)} UTC`),
   );
 }
 

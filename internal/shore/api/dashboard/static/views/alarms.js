@@ -1,16 +1,9 @@
 import { describeError } from "../api/node_pool.js";
 import { describeEnum, parseTimestamp } from "../api/wire.js";
 import { getElapsedMs } from "../base/clock.js";
-import {
-  formatAge,
-  formatMatchCount,
-  formatMinute,
-  formatReading,
-  formatSampleTime,
-  formatTime,
-  joinParts,
-} from "../base/format.js";
-import { findEditNote, getAlarmSorting, getKey, isSilenced } from "../state/alarm_list.js";
+import { formatAge, formatMatchCount, formatReading, formatSampleTime, formatTime, joinParts } from "../base/format.js";
+import { getAlarmSorting, getKey } from "../state/alarm_list.js";
+import { describeMessage, describeState, isStanding } from "../state/alarm_state.js";
 import { openAlarmChart } from "../state/chart.js";
 import { h } from "../third_party/preact/preact.mjs";
 import { ACTION_LABELS } from "./action_dialog.js";
@@ -53,40 +46,8 @@ const COLUMN_TITLES = {
   severity: "Severity",
   rule: "Rule and message",
   raised: "Raised (UTC)",
-  value: "Value",
+  value: "Value at raise",
 };
-
-/**
- * @param {Alarm} alarm
- * @returns {string} The state, and what it alone does not say.
- */
-function describeState({ state, active, unacknowledged, cause, shelvedUntil, outOfServiceUntil, late, chattering }) {
-  const name = describeEnum(state);
-  const hidesFlags = ["undetermined", "shelved", "suppressed", "out of service"].includes(name);
-  const until = { shelved: shelvedUntil, "out of service": outOfServiceUntil }[name];
-  return joinParts([
-    until ? `${name} until ${formatMinute(parseTimestamp(until))}` : name,
-    cause !== "CAUSE_UNSPECIFIED" && describeEnum(cause),
-    (hidesFlags || name === "acknowledged") && active && "active",
-    hidesFlags && unacknowledged && "unacknowledged",
-    late && (active || unacknowledged) && "late",
-    chattering && "chattering",
-  ]);
-}
-
-/**
- * A rule's message states its condition as a fact, so it stands alone only while the alarm is active.
- * @param {AlarmRow} row
- * @returns {string}
- */
-function describeMessage({ alarm, endedMs, endReason = findEditNote(alarm) }) {
-  const text = alarm.message || alarm.raiseCondition || alarm.condition;
-  if (!alarm.active && !alarm.unacknowledged) {
-    const state = describeEnum(alarm.state);
-    return isSilenced(alarm) ? `Not active, ${state}` : joinParts(["Not raised", alarm.condition], ": ");
-  }
-  return alarm.active && endedMs === undefined ? text : `Ended${endReason ? ` (${endReason})` : ""}: ${text}`;
-}
 
 /**
  * @param {Alarm} alarm
@@ -146,17 +107,18 @@ function renderButtons({ scope, commands, list }, { alarm, endedMs }) {
  */
 function renderRow(context, row) {
   const { alarm, endedMs } = row;
-  // The raise of an alarm that is listed for another reason is that of an earlier excursion.
-  const hasRaise = alarm.raiseTime !== undefined && (alarm.active || alarm.unacknowledged);
+  const hasRaise = alarm.raiseTime !== undefined && isStanding(alarm);
   const { value, bound } = formatReading(alarm);
   const reading = joinParts([value, alarm.bound > 0 && bound, alarm.unit], " ");
   const nameParts = alarm.stream.replaceAll("/*", "").split(/(?<=\/)/);
   const state = BADGE_STATES[describeEnum(alarm.state)];
   const label = joinParts([row.isUnknown && "last known", describeState(alarm)], ": ");
   const badge = h(Badge, endedMs === undefined ? { state, label } : { state: "fresh", label: "ended" });
+  // A phone has no room for the columns of these two.
+  const rule = `${describeEnum(alarm.severity)}: ${alarm.rule}`;
   const link = h(
     "button",
-    { class: "link", onClick: () => openAlarmChart(alarm, context.nowMs) },
+    { class: "link", "data-rule": rule, onClick: () => openAlarmChart(alarm, context.nowMs) },
     nameParts.map((part) => [part, h("wbr", null)]),
   );
   const severity = renderCell(h(SeverityChip, { severity: describeEnum(alarm.severity) }));
@@ -250,7 +212,7 @@ function renderInputs({ scope, canControl }) {
   return [
     h("input", {
       id: "alarm-comment",
-      placeholder: canControl ? "Comment for the next action" : "This token can only read",
+      placeholder: canControl ? "Comment for the next action" : "You can only read",
       "aria-label": "Comment",
       autocomplete: "off",
       disabled: !canControl,
@@ -282,7 +244,8 @@ export function AlarmsView(context) {
     !isCompact && lacksRules && `${totals.siteCount > 1 ? "no site has" : "this site has no"} alarm rules`,
   ];
   const age = reply ? `${formatAge(elapsedMs)} old: ` : "";
-  const failure = (isExpired || (error && !reply)) && age + describeError(error);
+  // The age of an unverified reply is not that of its content.
+  const failure = reply?.unverified ? "Unverified" : (isExpired || (error && !reply)) && age + describeError(error);
   return h(
     "section",
     { id: "alarms", class: isCompact ? "panel compact" : "panel wide" },

@@ -1,6 +1,7 @@
 // What the cards of several views share.
 
 import { formatCount, formatNumber, joinParts } from "../base/format.js";
+import { countActiveAlarms } from "../state/alarm_state.js";
 import { h } from "../third_party/preact/preact.mjs";
 import { Badge } from "./controls.js";
 
@@ -55,10 +56,11 @@ export function renderAlarmCard({ unknownSites, siteCount, unruledCount, ...coun
   /** @type {BadgeState} */
   const badge = { state: needsAttention ? "partial" : "fresh", label: details || "None unacknowledged" };
   const hasFigure = !isUnknown && unruledCount < siteCount;
-  const suffix = counts.criticalActiveCount > 0 ? `(${formatNumber(counts.criticalActiveCount)} critical)` : "";
+  const { count, criticalCount } = countActiveAlarms(counts);
+  const suffix = criticalCount > 0 ? `(${formatNumber(criticalCount)} critical)` : "";
   return renderCard(
     "Active alarms",
-    renderFigure("active-alarms", hasFigure ? formatNumber(counts.activeCount) : "—", hasFigure ? suffix : ""),
+    renderFigure("active-alarms", hasFigure ? formatNumber(count) : "—", hasFigure ? suffix : ""),
     renderBadge("active-alarms-state", isUnknown ? { state: "stale", label: "Unknown" } : badge),
   );
 }

@@ -3,20 +3,19 @@
 import { describeError, hasCode } from "../api/node_pool.js";
 import { describeEnum, parseDuration } from "../api/wire.js";
 import { formatAge, formatCount, formatInterval, formatNumber, formatTimeOfDay, joinParts } from "../base/format.js";
-import { findLinkProblem } from "../state/links.js";
 import { isPower } from "../state/power.js";
-import { GATEWAY_REPORT_LIFETIME_MS } from "../state/replicas.js";
 import { setParameters } from "../state/route.js";
+import { isReportOverdue } from "../state/site_condition.js";
 import { STATE_NAMES } from "../state/turbines.js";
 import { h } from "../third_party/preact/preact.mjs";
 import { renderAlarmCard, renderBadge, renderCard, renderFigure } from "./card_parts.js";
 import { Badge, Select } from "./controls.js";
 
-/** @import {GatewayTotals, LaneCounts, Link} from "#messages" */
+/** @import {GatewayTotals, LaneCounts} from "#messages" */
 /** @import {ComponentChildren} from "preact" */
 /** @import {AlarmTotals} from "../state/fleet_totals.js" */
 /** @import {ReplyAge} from "../state/poller.js" */
-/** @import {FarmPower, PowerSum} from "../state/power.js" */
+/** @import {PowerSum} from "../state/power.js" */
 /** @import {SiteState} from "../state/site.js" */
 /** @import {Badge as BadgeState, State} from "../state/values.js" */
 
@@ -42,13 +41,14 @@ function getSumBadge({ aggregate, turbineCount, staleCount }, { elapsedMs, isExp
   const { memberCount, widenedCount } = aggregate;
   const age = `oldest ${formatAge(parseDuration(aggregate.maxAge) + elapsedMs)}`;
   const members = `${memberCount} of ${turbineCount}, ${age}`;
+  const badCount = turbineCount - memberCount - staleCount;
+  const omitted = joinParts([staleCount && `${staleCount} stale`, badCount > 0 && `${badCount} bad`], " and ");
+  const omission = omitted && `Without ${omitted} of ${turbineCount} turbines`;
   if (isExpired || elapsedMs >= parseDuration(aggregate.freshFor)) {
-    return { state: "stale", label: `Stale · ${memberCount < turbineCount ? members : age}` };
+    return { state: "stale", label: joinParts(["Stale", omission, age]) };
   }
-  if (memberCount < turbineCount) {
-    return staleCount > 0
-      ? { state: "partial", label: `Without ${staleCount} stale · ${members}` }
-      : { state: "fault", label: members };
+  if (omission) {
+    return { state: staleCount > 0 ? "partial" : "fault", label: joinParts([omission, age]) };
   }
   if (aggregate.decimated) {
     return { state: "decimated", label: `Decimated · ${members}` };
@@ -59,14 +59,15 @@ function getSumBadge({ aggregate, turbineCount, staleCount }, { elapsedMs, isExp
 }
 
 /**
- * @param {FarmPower} power
+ * @param {SiteState} site
  * @returns {{value: string, bound: string, badge: BadgeState}}
  */
-function describePower({ channel, sum: { current: poller } }) {
+function describePower({ farm: { power }, exampleRows }) {
+  const [channel, poller] = [power.channel, power.sum.current];
   /** @type {(label: string) => ReturnType<typeof describePower>} */
   const describeProblem = (label) => ({ value: "—", bound: "", badge: { state: "stale", label } });
   if (!poller || channel === undefined) {
-    return describeProblem("No power channel");
+    return describeProblem(exampleRows.length > 0 ? "No power channel" : "No value");
   }
   const { reply, error } = poller;
   if (!reply?.aggregate.sum) {
@@ -82,11 +83,13 @@ function describePower({ channel, sum: { current: poller } }) {
 }
 
 /**
- * @param {FarmPower} power
+ * @param {SiteState} site
  * @returns {ComponentChildren}
  */
-function renderPower(power) {
-  const { value, bound, badge } = describePower(power);
+function renderPower(site) {
+  const [{ power }, { value, bound, badge }] = [site.farm, describePower(site)];
+  const { reply } = power.sum.current ?? {};
+  const isPartial = reply && reply.aggregate.memberCount < reply.turbineCount;
   const select = h(Select, {
     id: "power-channel",
     label: "Power channel",
@@ -95,7 +98,7 @@ function renderPower(power) {
     onSelect: (channel) => setParameters({ power: channel }),
   });
   return renderCard(
-    h("div", { class: "toolbar" }, h("h2", null, "Farm power"), select),
+    h("div", { class: "toolbar" }, h("h2", { id: "power-title" }, isPartial ? "Partial sum" : "Farm power"), select),
     renderFigure("power", value, bound),
     renderBadge("power-state", badge),
   );
@@ -112,30 +115,31 @@ function getTotalsBadge({ status }, getBadge) {
     return { state: "stale", label: "No turbine reports" };
   }
   const ageMs = parseDuration(totals.age) + status.elapsedMs;
-  const isStale = status.isExpired || ageMs > GATEWAY_REPORT_LIFETIME_MS;
+  const isStale = status.isExpired || isReportOverdue(ageMs, true);
   return isStale ? { state: "stale", label: `Stale · ${formatAge(ageMs)} old` } : getBadge(totals);
 }
 
 /**
  * @param {LaneCounts[]} lanes
- * @param {Link[]} links
+ * @param {SiteState["linkProblems"]} linkProblems
  * @param {GatewayTotals} totals
  * @returns {BadgeState}
  */
-function getLinkBadge(lanes, links, { liveKbps }) {
+function getLinkBadge(lanes, linkProblems, { liveKbps }) {
   /** @type {(field: "decimated" | "shed") => string} */
   const listLanes = (field) =>
     joinParts(
       lanes.map((counts) => counts[field] > 0 && `${counts[field]} ${describeEnum(counts.priority)}`),
       ", ",
     );
+  const problems = joinParts(linkProblems.map(({ summary }) => summary));
   if (listLanes("shed")) {
-    return { state: "partial", label: `Shed lanes: ${listLanes("shed")}` };
+    return { state: "partial", label: joinParts([`Shed lanes: ${listLanes("shed")}`, problems]) };
   }
   if (listLanes("decimated")) {
-    return { state: "decimated", label: `Decimated lanes: ${listLanes("decimated")}` };
+    return { state: "decimated", label: joinParts([`Decimated lanes: ${listLanes("decimated")}`, problems]) };
   }
-  return findLinkProblem(links) ?? { state: "fresh", label: `${liveKbps} kbps live data` };
+  return { state: linkProblems[0]?.state ?? "fresh", label: problems || `${liveKbps} kbps live data` };
 }
 
 /**
@@ -143,7 +147,7 @@ function getLinkBadge(lanes, links, { liveKbps }) {
  * @returns {ComponentChildren}
  */
 function renderLink(site) {
-  const { gatewayTotals, lanes = [], links = [] } = site.status?.status ?? {};
+  const { gatewayTotals, lanes = [] } = site.status?.status ?? {};
   const [sendKbps, capacityKbps] = [Number(gatewayTotals?.sendKbps), Number(gatewayTotals?.capacityKbps)];
   return renderCard(
     "Link use",
@@ -156,7 +160,7 @@ function renderLink(site) {
     ),
     renderBadge(
       "link-state",
-      getTotalsBadge(site, (totals) => getLinkBadge(lanes, links, totals)),
+      getTotalsBadge(site, (totals) => getLinkBadge(lanes, site.linkProblems, totals)),
     ),
   );
 }
@@ -189,7 +193,8 @@ function renderLag({ turbines, overview }) {
  * @returns {BadgeState}
  */
 function getBackfillBadge({ status, turbines, farm }, { backfillPending, spoolLost, deviceCount, forecast }) {
-  const [pendingCount, lostCount, { start, peak }] = [Number(backfillPending), Number(spoolLost), farm.backlog];
+  const [pendingCount, lostCount] = [Number(backfillPending), Number(spoolLost)];
+  const { trend, completionMs, peak } = farm.backlog;
   // The turbines include the planned ones that have never connected.
   const missingCount = Math.max(status?.status.deviceCount ?? 0, turbines.length) - Number(deviceCount);
   const problems = joinParts([
@@ -203,11 +208,10 @@ function getBackfillBadge({ status, turbines, farm }, { backfillPending, spoolLo
   if (pendingCount === 0) {
     return { state: "fresh", label: "Complete" };
   }
-  let label =
-    pendingCount > start.pendingCount ? `Growing since ${formatTimeOfDay(start.timeMs)}` : "Waiting to be sent";
-  if (forecast?.completeIn) {
-    label = `Complete in ≈ ${formatAge(parseDuration(forecast.completeIn))}`;
-  } else if (pendingCount < peak.pendingCount) {
+  let label = trend === "growing" ? "Growing" : "Waiting to be sent";
+  if (completionMs !== undefined) {
+    label = `Complete in ≈ ${formatAge(completionMs)}`;
+  } else if (trend === "shrinking") {
     label = `Down ${Math.floor(100 - (100 * pendingCount) / peak.pendingCount)}% since ${formatTimeOfDay(peak.timeMs)}`;
   }
   return { state: "widened", label };
@@ -241,6 +245,5 @@ export function renderBackfill(site) {
  */
 export function Cards({ site, alarms }) {
   const others = [renderLink, renderLag, renderBackfill].map((renderPart) => renderPart(site));
-  const power = renderPower(site.farm.power);
-  return h("div", { class: "cards" }, renderStates(site), power, renderAlarmCard(alarms), others);
+  return h("div", { class: "cards" }, renderStates(site), renderPower(site), renderAlarmCard(alarms), others);
 }

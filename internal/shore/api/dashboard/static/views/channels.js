@@ -1,20 +1,14 @@
 import { describeError } from "../api/node_pool.js";
 import { describeEnum, parseTimestamp } from "../api/wire.js";
-import {
-  formatAge,
-  formatMatchCount,
-  formatMinute,
-  formatReading,
-  formatTimeBound,
-  joinParts,
-} from "../base/format.js";
+import { formatAge, formatEnd, formatMatchCount, formatReading, formatTimeBound, joinParts } from "../base/format.js";
 import { filterItems, listLabelTags, parseSearch } from "../base/search.js";
 import { getParameter, navigate, selectStream } from "../state/route.js";
 import { findStateName } from "../state/turbine_details.js";
+import { STATE_NAMES } from "../state/turbines.js";
 import { CONDITION_NAMES } from "../state/values.js";
 import { Component, createRef, h } from "../third_party/preact/preact.mjs";
 import { Badge, SearchField, StatusLine, describeAlarmCounts } from "./controls.js";
-import { PointerHold } from "./pointer_hold.js";
+import { PointerHold, renderHoldNote } from "./pointer_hold.js";
 import { renderSpacer } from "./stable_table.js";
 
 /** @import {ChannelDefinition} from "#messages" */
@@ -72,7 +66,7 @@ function renderRow({ channel, value, ageMs, state, label }, definition, isSelect
 function TurbineLine({ site, scope, canControl }) {
   const turbine = site.turbines.find(({ name }) => name === site.farm.device);
   const { outOfService, alarmCounts, device = "" } = turbine?.overview ?? {};
-  const end = outOfService && formatMinute(parseTimestamp(outOfService.until));
+  const end = outOfService && formatEnd(parseTimestamp(outOfService.until));
   const service = outOfService && `Out of service until ${end}, by ${outOfService.token}: ${outOfService.comment}`;
   const remainingMs = outOfService ? Math.max(parseTimestamp(outOfService.until) - site.range.nowMs, 0) : 0;
   /** @type {(id: string, label: string, action: "REMOVE_FROM_SERVICE" | "RETURN_TO_SERVICE") => ComponentChildren} */
@@ -128,11 +122,12 @@ export class ChannelPanel extends Component {
     const search = parseSearch(text, [
       ...PRIORITIES,
       ...CONDITION_NAMES,
+      STATE_NAMES.fault,
       ...channelRows.map(({ value }) => value.unit),
     ]);
-    const matches = filterItems(channelRows, search, ({ channel, value, conditions }) => ({
+    const matches = filterItems(channelRows, search, ({ channel, value, state, conditions }) => ({
       text: `${channel} ${details.getDefinition(channel)?.description ?? ""}`,
-      tags: [value.unit, describeEnum(value.priority), ...conditions],
+      tags: [value.unit, describeEnum(value.priority), ...conditions, STATE_NAMES[state]],
     }));
     const rowByChannel = new Map(channelRows.map((row) => [row.channel, row]));
     const rows = this.#hold
@@ -194,6 +189,7 @@ export class ChannelPanel extends Component {
           omittedCount > 0 && renderSpacer((omittedCount - start) * rowHeight),
         ),
       ),
+      renderHoldNote(this.#hold.isUnsorted),
     );
   }
 }

@@ -37,11 +37,13 @@ export function CostsView({ site: { costs, status } }) {
   const onClick = () => status && !isRunning && costs.measure(status.clusterTimeMs);
   const headings = [
     ["Channel", "Bound"].map((title) => h("th", null, title)),
-    ["bit/s per turbine", "Share", "Doubling the bound saves"].map((title) => h("th", { class: "number" }, title)),
+    ["bit/s per turbine", "Share of all bits", "Share of all bits that twice the bound saves"].map((title) =>
+      h("th", { class: "number" }, title),
+    ),
   ];
   return h(
     "section",
-    { class: "panel wide" },
+    { id: "costs", class: "panel wide" },
     h(
       "div",
       { class: "toolbar" },

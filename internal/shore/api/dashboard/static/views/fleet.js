@@ -1,9 +1,11 @@
 import { describeEnum } from "../api/wire.js";
 import { formatCount, formatMatchCount, formatPower, joinParts } from "../base/format.js";
 import { listLabelTags } from "../base/search.js";
+import { countActiveAlarms, describeQualifier } from "../state/alarm_state.js";
 import { getActiveSeverity, getCurrentTotals } from "../state/fleet.js";
-import { describeLink } from "../state/links.js";
+import { describeLink, listLinkProblems } from "../state/links.js";
 import { navigate, selectSite } from "../state/route.js";
+import { isLinkSilent } from "../state/site_condition.js";
 import { getSiteSorting } from "../state/site_list.js";
 import { h } from "../third_party/preact/preact.mjs";
 import { Badge, SearchField, SeverityChip, StatusLine } from "./controls.js";
@@ -59,10 +61,9 @@ function renderLink(row) {
     return renderLines(condition === "link down" ? "down" : "—", "");
   }
   const badges = current.links.map((link) => describeLink(link, false));
-  const faults = current.links.filter((_, index) => badges[index].state !== "fresh");
+  const faults = listLinkProblems(current.links).map(({ summary }) => summary);
   const active = current.links.filter(({ state }) => state === "LINK_STATE_ACTIVE").map(({ name }) => name);
-  const names = faults.map(({ name, state }) => `${name} ${describeEnum(state)}`);
-  const text = names.length > 0 ? names.join(", ") : `of ${totals.capacityKbps}`;
+  const text = faults.length > 0 ? faults.join(", ") : `of ${totals.capacityKbps}`;
   const title = joinParts([`Capacity ${totals.capacityKbps} kbps`, ...badges.map(({ label }) => label)]);
   const isOnBackup = active.length > 0 && !active.includes(current.links[0].name);
   return [
@@ -75,7 +76,8 @@ function renderLink(row) {
  * @param {SiteRow} row
  * @returns {string} What stands in place of an alarm. It is "None" only if every alarm is known to be normal.
  */
-function describeAbsence({ current, condition }) {
+function describeAbsence(row) {
+  const { current } = row;
   if (!current) {
     return "Unknown";
   }
@@ -89,7 +91,7 @@ function describeAbsence({ current, condition }) {
   if (staleDeviceCount > 0) {
     return `Unknown for ${formatCount(staleDeviceCount, "turbine")}`;
   }
-  if (condition === "link down") {
+  if (isLinkSilent(row)) {
     return "Partly unknown";
   }
   return alarmCounts?.undeterminedCount ? `${alarmCounts.undeterminedCount} undetermined` : "None";
@@ -110,10 +112,11 @@ function renderWorstAlarm(row) {
   }
   const onClick = () => navigate({ site: row.name, view: "alarms", alarms: "" });
   const location = alarm.stream.replaceAll("/*", "").slice(row.name.length + 1);
-  const otherCount = (alarmCounts?.activeCount ?? 0) - 1;
+  const otherCount = countActiveAlarms(alarmCounts).count - Number(alarm.active);
   const details = [
     !row.current && "last known",
-    !alarm.active && "returned",
+    alarmCounts?.criticalSilencedCount && `${alarmCounts.criticalSilencedCount} critical, silenced`,
+    !alarm.active && describeQualifier(alarm),
     otherCount > 0 && `+${otherCount} active`,
   ];
   const button = h("button", { class: "link", title: alarm.message, onClick }, alarm.rule);
@@ -128,17 +131,17 @@ function renderWorstAlarm(row) {
  * @returns {ComponentChildren}
  */
 function renderRow(row) {
-  const { name, labels, condition, state, label, current, last, reason } = row;
+  const { name, labels, state, label, current, last, reason } = row;
   const turbines = joinParts([
-    condition === "link down" && state === "partial" && "partly stale",
-    condition !== "link down" && current?.staleDeviceCount === 0 && formatCount(current.deviceCount, "turbine"),
+    isLinkSilent(row) && state === "partial" && "partly stale",
+    !isLinkSilent(row) && current?.staleDeviceCount === 0 && formatCount(current.deviceCount, "turbine"),
     current?.outOfServiceCount && `${current.outOfServiceCount} out of service`,
   ]);
   return h(
     "tr",
     { class: current ? "" : "unknown" },
     renderCell([
-      h("div", null, h("button", { class: "link site", onClick: () => selectSite(name) }, name)),
+      h("div", null, h("button", { class: "link site", title: name, onClick: () => selectSite(name) }, name)),
       h("small", { title: listLabelTags(labels).join(", ") }, Object.values(labels).join(" · ")),
     ]),
     renderCell([h("div", null, h(Badge, { state, label })), h("small", null, current ? turbines : reason)]),

@@ -1,6 +1,5 @@
 // The summary cards of the Fleet view. They cover the sites that its filter selects.
 
-import { parseDuration } from "../api/wire.js";
 import { formatAge, formatCount, formatNumber, formatPower, joinParts } from "../base/format.js";
 import { getCurrentTotals } from "../state/fleet.js";
 import { sumAlarms, sumPower, sumTerms } from "../state/fleet_totals.js";
@@ -10,7 +9,8 @@ import { renderAlarmCard, renderBadge, renderCard, renderFigure } from "./card_p
 import { Badge, SearchField } from "./controls.js";
 
 /** @import {ComponentChildren} from "preact" */
-/** @import {SiteCondition, SiteRow} from "../state/fleet.js" */
+/** @import {SiteRow} from "../state/fleet.js" */
+/** @import {SiteCondition} from "../state/site_condition.js" */
 /** @import {Badge as BadgeState, State} from "../state/values.js" */
 
 /** @type {[SiteCondition[], State, string][]} */
@@ -20,8 +20,11 @@ const SITE_COUNTERS = [
   [["partly stale"], "partial", "Partly stale"],
   [["stale", "no turbines"], "stale", "Stale"],
   [["link down"], "stale", "Link down"],
-  [["unavailable"], "stale", "Unavailable"],
+  [["unavailable", "reconnecting"], "stale", "Unavailable"],
 ];
+
+/** @type {BadgeState} */
+const UNKNOWN = { state: "stale", label: "Unknown" };
 
 /** @type {(rows: SiteRow[]) => string} */
 const describeUnavailable = (rows) => {
@@ -37,7 +40,7 @@ const describeUnavailable = (rows) => {
 function renderSites(rows, siteCount) {
   const items = SITE_COUNTERS.map(([conditions, state, label]) => {
     const count = rows.filter(({ condition }) => conditions.includes(condition)).length;
-    const onClick = () => setParameters({ sites: conditions[0] });
+    const onClick = () => setParameters({ sites: conditions.join(",") });
     const button = h("button", { class: "link", title: "Filter by it", onClick }, h(Badge, { state, label }));
     return h("li", { class: count === 0 ? "zero" : "" }, h("strong", null, count), button);
   });
@@ -90,10 +93,15 @@ function renderTurbines(rows) {
     staleCount > 0 && `${formatNumber(staleCount)} stale`,
     outOfServiceCount > 0 && `${outOfServiceCount} out of service`,
   ]);
+  const isKnown = rows.some(({ current }) => current);
+  /** @type {BadgeState} */
+  const badge = { state: unavailable || staleCount ? "partial" : "fresh", label: details || "All" };
   return renderCard(
     "Turbines reporting",
-    renderFigure("reporting", formatNumber(count - staleCount), `of ${formatNumber(count)}`),
-    renderBadge("reporting-state", { state: unavailable || staleCount ? "partial" : "fresh", label: details || "All" }),
+    isKnown
+      ? renderFigure("reporting", formatNumber(count - staleCount), `of ${formatNumber(count)}`)
+      : renderFigure("reporting", "—", ""),
+    renderBadge("reporting-state", isKnown ? badge : UNKNOWN),
   );
 }
 
@@ -103,25 +111,26 @@ function renderTurbines(rows) {
  */
 function renderBackfill(rows) {
   const reports = rows.flatMap((row) => getCurrentTotals(row) ?? []);
-  const waiting = reports.filter(({ backfillPending }) => Number(backfillPending) > 0);
+  const waiting = rows.filter((row) => Number(getCurrentTotals(row)?.backfillPending) > 0);
+  const growingCount = waiting.filter(({ backlog }) => backlog.trend === "growing").length;
   const unknownCount = rows.filter(
     (row) => !row.current || Number(getCurrentTotals(row)?.deviceCount ?? 0) < row.current.deviceCount,
   ).length;
   const lossCount = reports.filter(({ forecast, spoolLost }) => forecast?.lossIn || Number(spoolLost) > 0).length;
-  const durationsMs = waiting.map(({ forecast }) => (forecast?.completeIn ? parseDuration(forecast.completeIn) : NaN));
-  const longestMs = Math.max(...durationsMs);
+  const longestMs = Math.max(...waiting.map(({ backlog }) => backlog.completionMs ?? NaN));
   const details = joinParts([
     lossCount > 0 && `Spool loss at ${formatCount(lossCount, "site")}`,
     unknownCount > 0 && `Unknown or partial at ${formatCount(unknownCount, "site")}`,
     waiting.length > 0 && `Waiting at ${formatCount(waiting.length, "site")}`,
+    growingCount > 0 && `growing at ${growingCount}`,
     unknownCount === 0 && longestMs > 0 && `complete in ≈ ${formatAge(longestMs)}`,
   ]);
   const state = lossCount > 0 ? "fault" : unknownCount > 0 ? "partial" : waiting.length > 0 ? "widened" : "fresh";
-  const pendingCount = sumTerms(waiting, ({ backfillPending }) => Number(backfillPending));
+  const pendingCount = sumTerms(reports, ({ backfillPending }) => Number(backfillPending));
   return renderCard(
     "Backfill pending",
     renderFigure("backfill", reports.length > 0 ? formatNumber(pendingCount) : "—", "rows"),
-    renderBadge("backfill-state", { state, label: details || "Complete" }),
+    renderBadge("backfill-state", rows.length > 0 ? { state, label: details || "Complete" } : UNKNOWN),
   );
 }
 

@@ -17,24 +17,29 @@ export function Logo() {
  * @param {Session} session
  * @returns {BadgeState}
  */
-function getConnectionBadge({ sites, pool, isUnverified, spansSites, fleet, fleetAlarms, site: { current: site } }) {
+function getConnectionBadge(session) {
+  const { sites, pool, isUnverified, spansSites, fleet, fleetAlarms, missingTwins } = session;
+  const site = session.site.current;
+  const missing = missingTwins.length > 0 && `${missingTwins.join(", ")} missing`;
   if (spansSites && fleet.isLoaded) {
     const { unknownSites, siteCount } = fleetAlarms;
-    const label = `${siteCount - unknownSites.length} of ${siteCount} sites available`;
-    return { state: unknownSites.length > 0 ? "stale" : "fresh", label };
+    const label = joinParts([missing, `${siteCount - unknownSites.length} of ${siteCount} sites available`]);
+    return { state: unknownSites.length > 0 ? "stale" : missing ? "fault" : "fresh", label };
   }
   if (isUnverified) {
     const node = site?.overview.reply && site.replicas.getNodeName(site.pool.currentUrl);
     return { state: "stale", label: joinParts(["Unverified", node], " from ") };
   }
-  if (site?.overview.isExpired) {
-    return { state: "stale", label: `No data for ${formatAge(site.overview.elapsedMs)}` };
+  if (site?.outage) {
+    const { ageMs } = site.outage;
+    return { state: "stale", label: Number.isFinite(ageMs) ? `No data for ${formatAge(ageMs)}` : "No data" };
   }
-  if (site?.linkSilenceMs !== undefined) {
-    return { state: "stale", label: `Link down for ${formatAge(site.linkSilenceMs)}` };
+  if (site?.linkSilence) {
+    return { state: "stale", label: site.linkSilence.label };
   }
   if (site?.overview.reply) {
-    return { state: "fresh", label: joinParts(["Live", site.replicas.getNodeName(pool.currentUrl)], " from ") };
+    const source = joinParts(["Live", site.replicas.getNodeName(pool.currentUrl)], " from ");
+    return { state: missing ? "fault" : "fresh", label: joinParts([source, missing]) };
   }
   return { state: "stale", label: sites.reply && !site && !spansSites ? "No site" : "Connecting" };
 }
@@ -55,7 +60,7 @@ function renderTabs({ site: { current: site }, shownAlarms, fleet, hasSeveralSit
   /** @type {Record<string, [id: string, title: string, count: string | number | undefined]>} */
   const counters = {
     alarms: ["unacknowledged-count", "Unacknowledged alarms", unacknowledgedCount],
-    health: ["problem-count", "Devices and gateways with problems", site && (site.health.problemCount ?? "?")],
+    health: ["problem-count", "Problems of the site", site && (site.health.problemCount ?? "?")],
   };
   const buttons = VIEWS.filter((view) => view !== "fleet" || hasSeveralSites).map((view) => {
     const [id, title, count] = counters[view] ?? [];
@@ -76,6 +81,7 @@ function renderTabs({ site: { current: site }, shownAlarms, fleet, hasSeveralSit
 export function Header({ session, onSignOut }) {
   const [date, time] = formatTime(session.nowMs).split(" ");
   const clock = [h("span", { class: "date" }, `${date} `), `${time} UTC`];
+  const connection = getConnectionBadge(session);
   const names = session.sites.reply?.sites.map(({ name }) => name) ?? [];
   return h(
     "header",
@@ -90,8 +96,8 @@ export function Header({ session, onSignOut }) {
       onSelect: selectSite,
     }),
     renderTabs(session),
-    h(Badge, { id: "connection", ...getConnectionBadge(session) }),
-    h("span", { id: "clock", title: "Cluster time" }, session.nowMs > 0 && clock),
+    h(Badge, { id: "connection", title: connection.label, ...connection }),
+    h("span", { id: "clock", title: "Cluster time" }, session.isTimeKnown && session.nowMs > 0 && clock),
     h(Account, { session }),
     h("button", { id: "sign-out", class: "link", onClick: onSignOut }, "Sign out"),
   );

@@ -1,6 +1,6 @@
 import { describeError } from "../api/node_pool.js";
 import { parseDuration } from "../api/wire.js";
-import { formatAge, formatMatchCount, formatNumber } from "../base/format.js";
+import { formatAge, formatMatchCount, formatNumber, joinParts } from "../base/format.js";
 import { selectStream } from "../state/route.js";
 import { h } from "../third_party/preact/preact.mjs";
 import { Badge, SearchField, StatusLine } from "./controls.js";
@@ -22,7 +22,7 @@ const REPORTED_COLUMNS = [
   ["Source losses", ({ sourceLosses }) => formatNumber(sourceLosses)],
   ["Disputes", ({ correctedSamples }) => formatNumber(correctedSamples)],
 ];
-const NUMBER_TITLES = ["Last heard", "Channel list", ...REPORTED_COLUMNS.map(([title]) => title), "bit/s"];
+const NUMBER_TITLES = ["Last reading", "Channel list", ...REPORTED_COLUMNS.map(([title]) => title), "bit/s"];
 
 /**
  * @param {HealthRow} row
@@ -30,13 +30,18 @@ const NUMBER_TITLES = ["Last heard", "Channel list", ...REPORTED_COLUMNS.map(([t
  * @param {number} nowMs Cluster time, or 0 if it is unknown.
  * @returns {ComponentChildren}
  */
-function renderRow({ health, state, label }, elapsedMs, nowMs) {
+function renderRow({ health, problems, readingAgeMs, state, label }, elapsedMs, nowMs) {
   const silenceMs = health.lastHeard ? parseDuration(health.lastHeard) + elapsedMs : Infinity;
-  const problems = health.problems.map((text) =>
-    text === "disconnected" ? text + describeStart(nowMs, silenceMs) : text,
-  );
+  const readingStart = label === "stale" && describeStart(nowMs, readingAgeMs);
+  const texts = [
+    readingStart && `no readings${readingStart}`,
+    ...problems.map((text) => (text === "disconnected" ? text + describeStart(nowMs, silenceMs) : text)),
+  ];
   const numbers = [
-    health.lastHeard ? formatAge(silenceMs) : "—",
+    [
+      h("div", null, Number.isFinite(readingAgeMs) ? formatAge(readingAgeMs) : "—"),
+      h("small", { title: "The device's last message" }, health.lastHeard && `heard ${formatAge(silenceMs)}`),
+    ],
     health.channelList ? `${health.channelCount} · ${health.channelList}` : "—",
     // The device's first report has its version.
     ...REPORTED_COLUMNS.map(([, getText]) => (health.version ? getText(health) : "—")),
@@ -48,7 +53,7 @@ function renderRow({ health, state, label }, elapsedMs, nowMs) {
     null,
     renderCell(h("button", { class: "link", onClick }, health.device)),
     renderCell(h(Badge, { state, label })),
-    renderCell(problems.join("; ")),
+    renderCell(joinParts(texts, "; ")),
     numbers.map((text) => renderCell(text, "number")),
   );
 }
@@ -59,7 +64,7 @@ function renderRow({ health, state, label }, elapsedMs, nowMs) {
  */
 export function HealthView({ health, nowMs }) {
   const { reply, error, elapsedMs } = health.poller;
-  const problem = error && `${formatAge(elapsedMs)} old: ${describeError(error)}`;
+  const problem = error && joinParts([reply && `${formatAge(elapsedMs)} old`, describeError(error)], ": ");
   const count = reply && formatMatchCount(health.matchCount, reply.devices.length, "turbine");
   return h(
     "section",

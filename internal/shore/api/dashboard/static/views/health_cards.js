@@ -1,10 +1,10 @@
 // The cards of the Health view: what is wrong, since when and why.
 
-import { describeError } from "../api/node_pool.js";
-import { describeEnum, parseDuration } from "../api/wire.js";
-import { formatCount, formatTime, joinParts } from "../base/format.js";
+import { describeEnum } from "../api/wire.js";
+import { formatCount, formatMinute, formatTime, joinParts } from "../base/format.js";
 import { isDeviation } from "../state/announcement_rows.js";
 import { describeLink } from "../state/links.js";
+import { describeBadQuality } from "../state/site_condition.js";
 import { h } from "../third_party/preact/preact.mjs";
 import { renderCard } from "./card_parts.js";
 import { renderBackfill } from "./cards.js";
@@ -13,6 +13,7 @@ import { Badge } from "./controls.js";
 /** @import {ComponentChildren} from "preact" */
 /** @import {Change} from "../state/announcement_rows.js" */
 /** @import {SiteState} from "../state/site.js" */
+/** @import {Turbine} from "../state/turbines.js" */
 /** @import {Badge as BadgeState, State} from "../state/values.js" */
 
 /** @type {Record<string, [State, string]>} The state that each kind of announcement leaves a lane in. */
@@ -49,34 +50,41 @@ function listDegradations(changes, nowMs) {
  * @param {SiteState} site
  * @returns {BadgeState[]}
  */
-function listConditions({ overview, linkSilenceMs, turbines, health, status, range: { nowMs } }) {
-  if (overview.isExpired || !overview.reply) {
-    const start = overview.reply ? describeStart(nowMs, overview.elapsedMs) : "";
-    return [{ state: "stale", label: `No replica serves the site${start}: ${describeError(overview.error)}` }];
+function listConditions({ overview, outage, linkSilence, linkProblems, turbines, health, status, farm, range }) {
+  const { nowMs } = range;
+  if (outage) {
+    const start = describeStart(outage.startMs, 0);
+    return [{ state: "stale", label: `No replica serves the site${start}: ${outage.reason}` }];
   }
-  if (linkSilenceMs !== undefined) {
-    return [{ state: "stale", label: `Link down${describeStart(nowMs, linkSilenceMs)}: no gateway reports` }];
+  if (linkSilence) {
+    const start = describeStart(nowMs, linkSilence.durationMs);
+    const label =
+      linkSilence.condition === "link down"
+        ? `Link down${start}: no gateway reports`
+        : `No gateway report${start}: the twins had no quorum or did not answer`;
+    return [{ state: "stale", label }, ...health.shoreFaults];
   }
-  const stale = turbines.filter(({ states }) => states[0] === "stale");
+  /** @type {(state: State) => Turbine[]} */
+  const selectTurbines = (state) => turbines.filter(({ states }) => states.includes(state));
+  const [stale, partial, bad] = [selectTurbines("stale"), selectTurbines("partial"), selectTurbines("fault")];
   const agesMs = stale.map(({ ageMs }) => ageMs).filter(Number.isFinite);
   const start = agesMs.length > 0 ? `, the first without readings${describeStart(nowMs, Math.max(...agesMs))}` : "";
-  const changes = health.log.current?.standingChanges;
-  /** @type {BadgeState[]} */
-  const conditions = listDegradations(changes ?? [], nowMs);
-  if (stale.length > 0) {
-    conditions.unshift({ state: "stale", label: `${formatCount(stale.length, "turbine")} stale${start}` });
-  }
-  const badCount = turbines.filter(({ states }) => states.includes("fault")).length;
-  if (badCount > 0) {
-    conditions.push({ state: "fault", label: `${formatCount(badCount, "turbine")} with bad quality` });
-  }
-  const { backfillPending, forecast } = status?.status.gatewayTotals ?? {};
-  if (Number(backfillPending) > 0) {
-    const end = forecast?.completeIn && formatTime(nowMs + parseDuration(forecast.completeIn)).slice(5, -3);
-    const label = end ? `History is complete at about ${end}` : "History is incomplete, and no end is in sight yet";
-    conditions.push({ state: "widened", label });
-  }
-  const isQuiet = conditions.length === 0 && changes && turbines.every(({ states }) => states[0] !== "partial");
+  const [changes, { completionMs }] = [health.log.current?.standingChanges, farm.backlog];
+  const history = completionMs
+    ? `History is complete at about ${formatMinute(nowMs + completionMs)}`
+    : "History is incomplete, and no end is in sight yet";
+  /** @type {(BadgeState | false)[]} */
+  const candidates = [
+    stale.length > 0 && { state: "stale", label: `${formatCount(stale.length, "turbine")} stale${start}` },
+    partial.length > 0 && { state: "partial", label: `${formatCount(partial.length, "turbine")} partly stale` },
+    ...listDegradations(changes ?? [], nowMs),
+    bad.length > 0 && describeBadQuality(bad.length),
+    ...health.shoreFaults,
+    ...linkProblems,
+    Number(status?.status.gatewayTotals?.backfillPending) > 0 && { state: "widened", label: history },
+  ];
+  const conditions = candidates.filter((badge) => badge !== false);
+  const isQuiet = conditions.length === 0 && changes && overview.reply;
   return isQuiet ? [{ state: "fresh", label: "No turbine is stale or degraded" }] : conditions;
 }
 
@@ -102,9 +110,9 @@ function renderReplicas({ replicas, range }) {
  * @param {SiteState} site
  * @returns {ComponentChildren}
  */
-function renderLinks({ status }) {
+function renderLinks({ status, linkSilence }) {
   const items = status?.status.links.map((link) => {
-    const badge = describeLink(link, status.isExpired);
+    const badge = describeLink(link, status.isExpired || linkSilence !== undefined);
     return h("li", { key: link.name, title: badge.label }, h(Badge, badge));
   });
   return renderCard("Links", h("ul", { id: "links" }, items));

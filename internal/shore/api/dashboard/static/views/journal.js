@@ -3,23 +3,18 @@ import { describeEnum, parseTimestamp, splitStream, toTimestamp } from "../api/w
 import {
   formatAge,
   formatCount,
-  formatMinute,
+  formatEnd,
   formatNumber,
   formatReading,
+  formatSampleTime,
   formatTime,
   joinParts,
   parseTime,
 } from "../base/format.js";
+import { escapeName } from "../state/alarm_search.js";
 import { openAlarmChart } from "../state/chart.js";
-import {
-  KIND_CHOICES,
-  PERIODS_H,
-  getKindChoice,
-  getPeriodEndMs,
-  getPeriodHours,
-  shiftPeriod,
-} from "../state/journal.js";
-import { setParameters } from "../state/route.js";
+import { KIND_CHOICES, PERIODS_H, getKindChoice, getPeriodEndMs, getPeriodHours } from "../state/journal.js";
+import { navigate, setParameters } from "../state/route.js";
 import { h } from "../third_party/preact/preact.mjs";
 import { SearchField, Select, SeverityChip, StatusLine, describeOmittedSites } from "./controls.js";
 import { StableTable, renderCell } from "./stable_table.js";
@@ -29,33 +24,39 @@ import { StableTable, renderCell } from "./stable_table.js";
 /** @import {Journal} from "../state/journal.js" */
 
 const TITLES = ["Saved (UTC)", "Event", "Severity", "Alarm", "Who", "Details and comment"];
-/** A raise is saved within this time of its reading, unless it is late. */
-const MAX_LIVE_DELAY_MS = 10_000;
+/** The time of saving is shown in whole seconds. */
+const MIN_SHOWN_DELAY_MS = 1000;
 
 /**
  * @param {AlarmEvent} event
  * @param {Alarm} alarm That of event.
  * @returns {string}
  */
-function describeDetails({ kind, time, effectiveTime, raiseCount, undeterminedCount }, alarm) {
+function describeDetails(event, alarm) {
+  const { time, effectiveTime, raiseCount, undeterminedCount } = event;
+  const [kind, effectiveMs] = [describeEnum(event.kind), parseTimestamp(effectiveTime)];
+  if (kind === "corrected") {
+    // The comment continues with "the true time of the raise at" and the time that the raise has stated.
+    return `${formatSampleTime(effectiveMs)} is`;
+  }
   const { value, bound } = formatReading(alarm);
   const reading = alarm.value !== undefined && joinParts([value, alarm.bound > 0 && bound, alarm.unit], " ");
   /** @type {(timestamp?: string) => string} */
-  const describeEnd = (timestamp) => (timestamp ? `until ${formatMinute(parseTimestamp(timestamp))}` : "");
+  const describeEnd = (timestamp) => (timestamp ? `until ${formatEnd(parseTimestamp(timestamp))}` : "");
   const summary = `${formatCount(raiseCount, "more raise")}, ${undeterminedCount} undetermined`;
-  const isLate = parseTimestamp(time) - parseTimestamp(effectiveTime) > MAX_LIVE_DELAY_MS;
   /** @type {Record<string, string>} */
   const detailsByKind = {
-    raised: joinParts([reading, alarm.message]),
+    // No event follows a late raise of an excursion that has ended.
+    raised: joinParts([!alarm.active && "already cleared", reading, alarm.message]),
     undetermined: describeEnum(alarm.cause),
     shelved: describeEnd(alarm.shelvedUntil),
     "removed from service": describeEnd(alarm.outOfServiceUntil),
-    "rule set": alarm.condition,
+    "rule set": joinParts([alarm.condition, alarm.message]),
     restored: alarm.message,
   };
   return joinParts([
-    isLate && `happened ${formatTime(parseTimestamp(effectiveTime))}`,
-    raiseCount + undeterminedCount > 0 ? summary : detailsByKind[describeEnum(kind)],
+    parseTimestamp(time) - effectiveMs >= MIN_SHOWN_DELAY_MS && `happened ${formatTime(effectiveMs)}`,
+    raiseCount + undeterminedCount > 0 ? summary : detailsByKind[kind],
   ]);
 }
 
@@ -65,18 +66,22 @@ function describeDetails({ kind, time, effectiveTime, raiseCount, undeterminedCo
  * @param {number} nowMs
  * @returns {ComponentChildren}
  */
-function renderSubject({ event, eventCount, deviceCount }, alarm, nowMs) {
+function renderSubject({ event, eventCount, deviceCount, alarms = [] }, alarm, nowMs) {
   const [{ site, device }, kind] = [splitStream(alarm.stream), describeEnum(event?.kind ?? "")];
   const turbines = deviceCount > 1 ? `${formatCount(deviceCount, "turbine")} at ${site}` : `${site}/${device}`;
   if (kind.endsWith(" service")) {
     return turbines;
   }
   if (eventCount > 1) {
-    const isOfRules = kind.startsWith("rule ");
-    const count = h("b", null, formatCount(eventCount, isOfRules ? "rule" : "alarm"));
-    return [count, isOfRules ? ` of ${site}` : ` of ${turbines.replace("/*", "")}`];
+    // A twin of an earlier release joins rules too, and names no alarm.
+    const count = h("b", null, formatCount(eventCount, kind.startsWith("rule ") ? "rule" : "alarm"));
+    const names = alarms.map(({ rule, stream }) => `${rule} ${stream.replaceAll("/*", "").slice(site.length + 1)}`);
+    const list = names.length > 0 && `: ${joinParts([...names, eventCount > names.length && "…"], ", ")}`;
+    return [count, ` of ${turbines.replace("/*", "")}`, list];
   }
-  const onClick = () => openAlarmChart({ ...alarm, active: true }, nowMs);
+  const onClick = kind.startsWith("rule ")
+    ? () => navigate({ site, view: "rules", rules: escapeName(alarm.rule) })
+    : () => openAlarmChart({ ...alarm, active: true }, nowMs);
   return [h("b", null, alarm.rule), " ", h("button", { class: "link", onClick }, alarm.stream.replaceAll("/*", ""))];
 }
 
@@ -110,10 +115,11 @@ function renderRow(entry, nowMs) {
 }
 
 /**
+ * @param {Journal} journal
  * @param {number} nowMs
  * @returns {ComponentChildren}
  */
-function renderPeriodControls(nowMs) {
+function renderPeriodControls(journal, nowMs) {
   const endMs = getPeriodEndMs();
   const lengths = PERIODS_H.map((hours) => {
     const onClick = () => setParameters({ hours: String(hours) });
@@ -131,7 +137,7 @@ function renderPeriodControls(nowMs) {
   };
   /** @type {(id: string, label: string, periodCount: number) => ComponentChildren} */
   const renderStep = (id, label, periodCount) =>
-    h("button", { id, onClick: () => shiftPeriod(periodCount, nowMs) }, label);
+    h("button", { id, onClick: () => journal.shiftPeriod(periodCount) }, label);
   return [
     h("div", { id: "journal-hours", class: "segments", role: "group", "aria-label": "Period" }, lengths),
     h(
@@ -192,7 +198,7 @@ export function JournalPanel({ journal, nowMs }) {
         placeholder: "Name, person or comment",
       }),
     ),
-    h("div", { class: "toolbar" }, renderPeriodControls(nowMs)),
+    h("div", { class: "toolbar" }, renderPeriodControls(journal, nowMs)),
     h(StableTable, {
       id: "journal-rows",
       order: journal.order,

@@ -1,8 +1,20 @@
 import { getElapsedMs, getNowMs } from "../base/clock.js";
 import { StableOrder } from "../state/stable_order.js";
+import { h } from "../third_party/preact/preact.mjs";
+
+/** @import {ComponentChildren} from "preact" */
 
 /** After a touch, the next one can come at any moment for this long. */
 const TOUCH_HOLD_MS = 10_000;
+
+/**
+ * @param {boolean} isUnsorted Whether a list differs from its live order, because it is held.
+ * @returns {ComponentChildren} A note on the lower edge of its panel, which moves nothing.
+ */
+export function renderHoldNote(isUnsorted) {
+  const text = "Held under the pointer: the order and the selection are out of date";
+  return isUnsorted && h("p", { class: "hold-note" }, text);
+}
 
 /** Keeps the order of a list without commands while a pointer is over it, and for a time after a touch. */
 export class PointerHold {

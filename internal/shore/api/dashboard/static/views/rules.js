@@ -1,6 +1,7 @@
 import { describeError } from "../api/node_pool.js";
 import { describeEnum, parseDuration } from "../api/wire.js";
 import { formatMatchCount, joinParts } from "../base/format.js";
+import { escapeName } from "../state/alarm_search.js";
 import { navigate } from "../state/route.js";
 import { h } from "../third_party/preact/preact.mjs";
 import { SearchField, SeverityChip, StatusLine, describeOmittedSites } from "./controls.js";
@@ -24,7 +25,7 @@ function renderRow({ site, name, severity, condition, message, streamCount, plan
     settings.deadband > 0 && `deadband ${settings.deadband}`,
     settings.requireMeasured && "measured values only",
   ];
-  const onClick = () => navigate({ site, view: "alarms", alarms: name });
+  const onClick = () => navigate({ site, view: "alarms", alarms: escapeName(name) });
   return h(
     "tr",
     null,

@@ -1,6 +1,8 @@
 import { describeError } from "../api/node_pool.js";
 import { SEVERITIES, describeEnum, parseTimestamp } from "../api/wire.js";
-import { formatMinute, formatNames, formatNumber, joinParts } from "../base/format.js";
+import { formatEnd, formatMinute, formatNames, formatNumber, joinParts } from "../base/format.js";
+import { escapeName } from "../state/alarm_search.js";
+import { countActiveAlarms } from "../state/alarm_state.js";
 import { sumTerms } from "../state/fleet_totals.js";
 import { getKindChoice } from "../state/journal.js";
 import { getParameter, navigate, selectStream, setParameters } from "../state/route.js";
@@ -46,7 +48,7 @@ function listAuthors(counts) {
       const actions = [...new Set(own.map(({ kind }) => kind))].map(
         (kind) => `${formatSum(own.filter((count) => count.kind === kind))} ${describeEnum(kind)}`,
       );
-      const onClick = () => setParameters({ journal: token, events: "Commands" });
+      const onClick = () => setParameters({ journal: escapeName(token), events: "Commands" });
       return [h("span", null, h("button", { class: "link", onClick }, token), h("small", null, actions.join(", ")))];
     });
 }
@@ -63,7 +65,7 @@ function renderPeriod({ counts, frequentAlarms, restoredSites }) {
   ]);
   const frequent = frequentAlarms.map(({ rule, stream, raiseCount }) => {
     const name = stream.replaceAll("/*", "");
-    const onClick = () => setParameters({ journal: `${rule} ${name}` });
+    const onClick = () => setParameters({ journal: `${escapeName(rule)} ${name}` });
     const button = h("button", { class: "link", onClick }, rule, h("small", null, name));
     return [button, h("b", null, formatNumber(raiseCount))];
   });
@@ -82,7 +84,7 @@ function renderPeriod({ counts, frequentAlarms, restoredSites }) {
  */
 function renderOutOfService({ site, device, until, token, comment }) {
   const button = h("button", { class: "link", onClick: () => selectStream({ site, device }) }, `${site}/${device}`);
-  const details = `until ${formatMinute(parseTimestamp(until))}, by ${token}: ${comment}`;
+  const details = `until ${formatEnd(parseTimestamp(until))}, by ${token}: ${comment}`;
   return [h("span", null, button, h("small", null, details))];
 }
 
@@ -94,7 +96,7 @@ function renderOutOfService({ site, device, until, token, comment }) {
 function renderStanding({ standing: { reply, error } }, totals) {
   /** @type {[label: string, filter: string, count: number][]} */
   const counters = [
-    ["Active", "active", totals.activeCount + totals.silencedActiveCount],
+    ["Active", "active", countActiveAlarms(totals).count],
     ["Unacknowledged", "unacknowledged", totals.unacknowledgedCount],
     ["Undetermined", "undetermined", totals.undeterminedCount],
     ["Silenced", "shelved,suppressed,out_of_service", totals.silencedCount],

@@ -1,6 +1,6 @@
 import { selectColumn } from "../state/sorting.js";
 import { Component, Fragment, createRef, h } from "../third_party/preact/preact.mjs";
-import { PointerHold } from "./pointer_hold.js";
+import { PointerHold, renderHoldNote } from "./pointer_hold.js";
 
 /** @import {ComponentChildren, RefObject} from "preact" */
 /** @import {Sorting} from "../state/sorting.js" */
@@ -43,7 +43,8 @@ export function renderRemovedRow(name) {
  */
 export function renderSortHeading(sorting, name, title, suffix) {
   const order = name !== sorting.column ? "none" : sorting.isReversed ? "descending" : "ascending";
-  const button = h("button", { class: "link", value: name, title, onClick: () => selectColumn(sorting, name) }, title);
+  const parts = title.split(/(?<=[_.])(?=.)/).map((part, index) => [index > 0 && h("wbr", null), part]);
+  const button = h("button", { class: "link", value: name, title, onClick: () => selectColumn(sorting, name) }, parts);
   return h("th", { "aria-sort": order }, button, suffix);
 }
 
@@ -126,7 +127,7 @@ export class StableTable extends Component {
 
   /** @returns {ComponentChildren} */
   render() {
-    const { id, order, headings, renderRow } = this.props;
+    const { id, order, headings, followsOrder, renderRow } = this.props;
     const { top, height, rowHeight } = this.#viewport;
     const start = Math.min(Math.max(Math.floor(top / rowHeight) - OVERSCAN_ROW_COUNT, 0), order.keys.length);
     const keys = order.keys.slice(start, Math.ceil((top + height) / rowHeight) + OVERSCAN_ROW_COUNT);
@@ -156,6 +157,7 @@ export class StableTable extends Component {
         h("div", { style }, table),
       ),
       this.#detail && h("p", { class: "detail" }, h("span", null, this.#detail), closeButton),
+      renderHoldNote(Boolean(followsOrder) && !order.isSorted),
     ];
   }
 }

@@ -1,9 +1,8 @@
 // The bar below the header. It has one height whatever it says, so that it never moves the page.
 
 import { describeError } from "../api/node_pool.js";
-import { describeEnum } from "../api/wire.js";
 import { formatCount, formatNames, joinParts } from "../base/format.js";
-import { isSilenced } from "../state/alarm_list.js";
+import { countActiveAlarms, describeQualifier } from "../state/alarm_state.js";
 import { navigate } from "../state/route.js";
 import { h } from "../third_party/preact/preact.mjs";
 
@@ -37,11 +36,14 @@ function describeOutage({ sites, siteName, isUnverified, spansSites, fleet, flee
       ? `No twin can show its last state (${describeError(site.overview.error)}).`
       : "Unverified: one twin's last state, which can lack what was saved later. All values are stale.";
   }
-  if (site?.overview.isExpired) {
-    return `All values are stale: no replica serves this site (${describeError(site.overview.error)}). Retrying.`;
+  if (site?.outage) {
+    return `All values are stale: no replica serves this site (${site.outage.reason}). Retrying.`;
+  }
+  if (site?.linkSilence?.condition === "reconnecting") {
+    return "The twins had no quorum or did not answer, and the gateways have yet to reconnect.";
   }
   if (site) {
-    const isDown = site.linkSilenceMs !== undefined;
+    const isDown = site.linkSilence !== undefined;
     return isDown ? "The link to this site is down: no gateway reports. Turbines keep their readings meanwhile." : "";
   }
   if (spansSites) {
@@ -49,7 +51,7 @@ function describeOutage({ sites, siteName, isUnverified, spansSites, fleet, flee
     return isDown ? `No site is available (${describeError(fleet.error)}). Retrying.` : "";
   }
   if (sites.reply) {
-    return siteName === undefined ? "This token has access to no site." : `This token has no site "${siteName}".`;
+    return siteName === undefined ? "You have access to no site." : `You have access to no site "${siteName}".`;
   }
   return sites.error ? `Cannot list the sites: ${describeError(sites.error)}.` : "";
 }
@@ -59,9 +61,8 @@ function describeOutage({ sites, siteName, isUnverified, spansSites, fleet, flee
  * @returns {string}
  */
 function describeAlarm(alarm) {
-  const { rule, stream, state, active, unacknowledged } = alarm;
-  const note = isSilenced(alarm) ? describeEnum(state) : !active ? "returned" : !unacknowledged && "acknowledged";
-  return joinParts([rule, stream.replaceAll("/*", ""), note && `(${note})`], " ");
+  const note = describeQualifier(alarm);
+  return joinParts([alarm.rule, alarm.stream.replaceAll("/*", ""), note && `(${note})`], " ");
 }
 
 /**
@@ -70,7 +71,7 @@ function describeAlarm(alarm) {
  */
 function describeCriticalCounts(totals) {
   const { criticalCount, criticalSilencedCount, criticalReturnedCount, lastKnownCriticalCount } = totals;
-  const activeCount = criticalCount - criticalReturnedCount;
+  const activeCount = countActiveAlarms(totals).criticalCount;
   if (lastKnownCriticalCount === criticalCount) {
     return `${formatCount(criticalCount, "critical alarm")} when last known`;
   }
@@ -130,7 +131,7 @@ function renderCritical({ fleetAlarms: totals, fleet }) {
 export function StatusBar({ session }) {
   const [outage, { isUnverified, annunciator }] = [describeOutage(session), session];
   const onClick = () => session.setUnverified(!isUnverified);
-  const isOffered = isUnverified || session.site.current?.overview.isExpired;
+  const isOffered = isUnverified || session.site.current?.outage;
   const soundProps = {
     id: "sound",
     title: "Repeats a tone while a critical alarm is unacknowledged",

@@ -12,14 +12,15 @@ import { listLabelTags } from "../base/search.js";
 import { MAX_COLUMN_COUNT } from "../state/channel_table.js";
 import { getParameter, selectStream, setParameters } from "../state/route.js";
 import { STATE_NAMES, filterTurbines } from "../state/turbines.js";
-import { getNumber, selectComparable } from "../state/values.js";
+import { getNumber, getValueState, selectComparable } from "../state/values.js";
 import { Component, h } from "../third_party/preact/preact.mjs";
 import { ChannelTableView } from "./channel_table.js";
 import { SearchField, Select, StatusLine, describeAlarmCounts, renderAlarmChip } from "./controls.js";
-import { PointerHold } from "./pointer_hold.js";
+import { PointerHold, renderHoldNote } from "./pointer_hold.js";
 
 /** @import {Value} from "#messages" */
 /** @import {ComponentChildren} from "preact" */
+/** @import {Poller} from "../state/poller.js" */
 /** @import {SiteState} from "../state/site.js" */
 /** @import {Turbine} from "../state/turbines.js" */
 /** @typedef {{share: number, text: string}} TileColour share is the position from lowest to highest value. */
@@ -48,6 +49,21 @@ function getSizeClass(tileCount) {
 function describeValue(value) {
   const reading = formatReading(value);
   return `${reading.value} ${reading.bound} ${value.unit}`.trim() + formatTimeBound(value);
+}
+
+/**
+ * A value that turns stale between two replies keeps its colour while its turbine has no stale channel, which shows
+ * that a newer one exists.
+ * @param {Poller<Map<string, Value>>} colouring
+ * @param {Map<string, Turbine>} turbineByName
+ * @returns {Value[]} As selectComparable.
+ */
+function listColourValues(colouring, turbineByName) {
+  const values = [...(colouring.isExpired ? [] : (colouring.reply ?? []))].flatMap(([name, value]) => {
+    const hasStaleChannel = ["stale", "partial"].includes(turbineByName.get(name)?.states[0] ?? "stale");
+    return hasStaleChannel && getValueState(value, colouring).state === "stale" ? [] : [value];
+  });
+  return selectComparable(values);
 }
 
 /**
@@ -139,6 +155,7 @@ function renderTile({ name, states, ageMs, operatingState, labels, overview }, {
 function renderChoices({ farm, details, exampleRows }) {
   const [table, colourChannel] = [farm.table.current, getParameter("colour") ?? ""];
   const channels = [...exampleRows, ...farm.channelRows].map(({ channel }) => channel);
+  const isFull = table?.channels.length === MAX_COLUMN_COUNT;
   const layouts = Object.entries({ "": "Tiles", table: "Table" }).map(([layout, label]) => {
     const onClick = () => setParameters({ layout });
     return h("button", { value: layout, "aria-pressed": Boolean(layout) === Boolean(table), onClick }, label);
@@ -156,10 +173,10 @@ function renderChoices({ farm, details, exampleRows }) {
       ? h(Select, {
           id: "add-column",
           label: "Add a channel",
-          values: ["", ...channels.filter((channel) => !table.channels.includes(channel))],
+          values: ["", ...(isFull ? [] : channels.filter((channel) => !table.channels.includes(channel)))],
           selected: "",
-          emptyLabel: "Add a channel",
-          onSelect: (channel) => setParameters({ column: [...table.channels, channel].slice(-MAX_COLUMN_COUNT) }),
+          emptyLabel: isFull ? `At most ${MAX_COLUMN_COUNT} channels` : "Add a channel",
+          onSelect: (channel) => setParameters({ column: [...table.channels, channel] }),
         })
       : h(Select, {
           id: "colour-channel",
@@ -190,7 +207,7 @@ export class TilePanel extends Component {
     );
     const turbineByName = new Map(turbines.map((turbine) => [turbine.name, turbine]));
     const colouring = farm.colouring.current;
-    const values = colouring ? selectComparable(colouring.reply?.values ?? [], colouring) : [];
+    const values = colouring ? listColourValues(colouring, turbineByName) : [];
     const [colours, tabIndex] = [getColours(values), Math.max(names.indexOf(farm.device ?? ""), 0)];
     const table = farm.table.current;
     const tiles = (table ? [] : names).map((name, index) => {
@@ -206,7 +223,7 @@ export class TilePanel extends Component {
     const noColour = colouring?.error ? describeError(colouring.error) : "No value";
     const gridProps = {
       id: "farm",
-      class: `scroll ${this.#sizeClass}`,
+      class: joinParts(["scroll", this.#sizeClass, colouring && "colouring"], " "),
       role: /** @type {const} */ ("group"),
       "aria-label": "Turbines",
       onKeyDown: moveSelection,
@@ -238,6 +255,7 @@ export class TilePanel extends Component {
           h("span", null, values.length > 0 && describeValue(values[values.length - 1])),
         ),
       table ? h(ChannelTableView, { table, turbines, selected: farm.device }) : h("div", gridProps, tiles),
+      renderHoldNote(!table && this.#hold.isUnsorted),
     );
   }
 }

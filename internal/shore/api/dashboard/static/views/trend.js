@@ -30,14 +30,15 @@ async function downloadCsv(trend) {
  * @returns {ComponentChildren}
  */
 function renderForm({ trend, turbines, exampleRows }) {
-  /** @type {(name: string, label: string, example: string, options: string[]) => ComponentChildren} */
-  const renderField = (name, label, example, options) => [
+  /** @type {(name: string, label: string, options: string[]) => ComponentChildren} */
+  const renderField = (name, label, options) => [
     h("input", {
       id: `trend-${name}`,
       name,
       list: `${name}-options`,
       required: true,
-      placeholder: `${label}: ${example}`,
+      placeholder: options.length > 0 ? `${label}: ${options.slice(0, 2).join(", ")}` : label,
+      title: "Names, separated by commas. * stands for any text.",
       "aria-label": label,
       autocomplete: "off",
     }),
@@ -59,13 +60,11 @@ function renderForm({ trend, turbines, exampleRows }) {
     renderField(
       "devices",
       "Turbines",
-      "a, b, wtg01*",
       turbines.map(({ name }) => name),
     ),
     renderField(
       "channels",
       "Channels",
-      "speed, *_temp",
       exampleRows.map(({ channel }) => channel),
     ),
     h("button", null, "Add"),
