@@ -23,7 +23,7 @@ channel in kW can be a setpoint or a loss.
 A read of several sites waited for the slowest, which is 1.5 s for a barrier and more for forwarding. That exceeds the
 page's hedging delay and the lifetime of its replies, so one site without a quorum would have made all of them unknown.
 `site_timeout` reports such a site as unavailable. The page keeps each site's last answer apart, and gives it up after
-4 s, which lets one request miss during an election.
+4 s, which lets one request miss during an election. [It is now 1.8 s](dashboard-site-state.md).
 
 A row describes its site at the last answer, with the age of the oldest value. Ageing each turbine between replies, as
 the Farm view does, needs a request every 150 to 500 ms to avoid false staleness.
