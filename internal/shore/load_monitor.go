@@ -116,7 +116,8 @@ func (m *loadMonitor) publishLoads(now time.Duration, current *directory) {
 func (m *loadMonitor) getLoad(site, gateway string, startTime time.Duration) link.Load {
 	if loads := m.loadsBySite.Load(); loads != nil {
 		item := (*loads)[site]
-		if reportTime, found := item.reportTimes[gateway]; found && (item.isCapabilityActive || reportTime > startTime) {
+		reportTime, found := item.reportTimes[gateway]
+		if found && (item.isCapabilityActive || reportTime > startTime) {
 			return item.Load
 		}
 	}
