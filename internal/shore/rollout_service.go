@@ -15,6 +15,7 @@ import (
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/revision"
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/protocol/topology"
 	"twinsync.example/twinsync/internal/shore/api"
 	"twinsync.example/twinsync/internal/shore/api/live"
 	"twinsync.example/twinsync/internal/shore/api/sitemetrics"
@@ -37,7 +38,7 @@ func (s rolloutService) getConfirmedCatalog(ctx context.Context) (*cluster.Group
 	group := s.node.Cluster.GetCatalog()
 	if group == nil {
 		return nil, connect.NewError(connect.CodeUnavailable,
-			fmt.Errorf("%s has no replica of the catalog", s.node.credential.Node))
+			fmt.Errorf("%s %s", s.node.credential.Node, topology.NoCatalogReplica))
 	}
 	if err := group.Barrier(ctx); err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)

@@ -13,14 +13,15 @@ import (
 	"twinsync.example/twinsync/internal/protocol/topology"
 )
 
-// printTwins names each twin that differs from the plan, and describes the placement if replicas can move. It prints
-// nothing for a token with a site scope, which may not ask.
+// printTwins names an unavailable catalog and each twin that differs from the plan, and describes the placement if
+// replicas can move. It prints nothing for a token with a site scope, which may not ask.
 func (p *Printer) printTwins(ctx context.Context, options client.Options) {
 	transport := failover.NewTransport(options.TLSConfig)
 	defer transport.CloseIdleConnections()
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	ctx = failover.WithHeader(ctx, http.Header{"Authorization": {"Bearer " + options.Token}})
+	isFirstAnswer := true
 	for _, url := range options.URLs {
 		service := twinsyncv1connect.NewRolloutServiceClient(transport, url)
 		rollout, err := service.GetRollout(ctx, &apiv1.GetRolloutRequest{})
@@ -28,12 +29,17 @@ func (p *Printer) printTwins(ctx context.Context, options client.Options) {
 			continue
 		}
 		for _, twin := range rollout.Twins {
-			if twin.Reachable && twin.Difference != "" {
+			if isFirstAnswer && twin.Reachable && twin.Difference != "" {
 				p.printText("twin "+twin.Twin, removeControls(twin.Difference))
 			}
 		}
-		if len(rollout.Twins) > topology.ReplicaCount {
+		if isFirstAnswer && len(rollout.Twins) > topology.ReplicaCount {
 			p.printPlacement(service.GetPlacement(ctx, &apiv1.GetPlacementRequest{}))
+		}
+		if isFirstAnswer = false; strings.HasSuffix(rollout.CatalogError, topology.NoCatalogReplica) {
+			continue
+		} else if rollout.CatalogError != "" {
+			p.printText("catalog", "no rollout or move is possible: "+removeControls(rollout.CatalogError))
 		}
 		return
 	}

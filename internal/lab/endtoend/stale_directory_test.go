@@ -235,6 +235,7 @@ func TestRestoredSiteTakesTheRulesOfACurrentDirectoryWithoutTheCatalog(t *testin
 	})
 	waitUntil(t, func() error { return findText(listRules(), "speed > 800") })
 	waitUntil(t, func() error { return findText(o.runCommand("alarm", "rule", "list", "second"), "speed > 800") })
+	o.waitForStatus("no rollout or move is possible")
 }
 
 func TestRestoredSiteAcceptsNoTokenOfAnOutdatedDirectoryWithoutTheCatalog(t *testing.T) {

@@ -5,6 +5,9 @@ import "slices"
 // CatalogName names the Raft group that orders the plan's revisions. No site can have this name.
 const CatalogName = "*catalog"
 
+// NoCatalogReplica follows a twin's name in its error if other twins hold the catalog.
+const NoCatalogReplica = "has no replica of the catalog"
+
 // WithCatalog returns t with the catalog as its last planned site. It has the replicas of the first, so it is spread
 // over zones, moves off a drained node, and is lost or restored together with that site.
 func (t Topology) WithCatalog() Topology {
