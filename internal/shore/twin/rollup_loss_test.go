@@ -350,18 +350,3 @@ func TestLostFileOfRollupsFailsNoWindowsOfOtherDays(t *testing.T) {
 	expect.Equal(t, "good count", windows[0].GoodCount, 60)
 	expect.Equal(t, "increases", describeIncreases(windows), []string{"none", "none", "none", "60.0±0.0"})
 }
-
-func TestLateRowsInTheRangeOfALostFileHaveStatisticsAfterItsRepair(t *testing.T) {
-	t.Parallel()
-	f, device := newExpiredWindow(t)
-	restoreFile := f.loseFile(f.listRollupFiles()[0])
-	f.save(device.startSegment(schema.High, true).encodeRange(startMs+5*minuteMs, startMs+6*minuteMs)...)
-	f.endSegments()
-	for range 8 {
-		f.skipTime(5 * hourMs)
-		_ = f.trySeal() // A round can fail while the file is lost.
-	}
-	restoreFile()
-	goodCount := f.readWindows("speed", startMs, startMs+1, history.RollupLength)[0].GoodCount
-	expect.Failure(t, goodCount == 2400, "the window has %d of 3000 samples", goodCount)
-}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -65,7 +66,9 @@ func (r *Reader) DeleteExpired(closedBeforeMs int64) error {
 		oldestMs = min(oldestMs, r.state.OpenSpans[index].getRetainedRows(horizonMs).minMs)
 	}
 	isQueueComplete, err := hasKey(r.openIterator, r.archive.newKey(tableSealMarker))
-	if err != nil {
+	preservedSpans, spanErr := r.listPreservedSpans()
+	preservedEnds, endErr := r.listPreservedHoleEnds()
+	if err := errors.Join(err, spanErr, endErr); err != nil {
 		return err
 	}
 	spans := getPrefixRange(r.archive.newKey(tableSpans, r.state.Name))
@@ -73,7 +76,7 @@ func (r *Reader) DeleteExpired(closedBeforeMs int64) error {
 		closedMs := value.ReadVarint()
 		// Its channel list can have expired. While the log is applied again, the Store is ahead of the state.
 		span, _ := readSpanFields(value)
-		if span.id.Index > r.state.Index {
+		if span.id.Index > r.state.Index || preservedSpans[span.id] != nil {
 			return nil
 		}
 		if rows := span.getRetainedRows(horizonMs); rows != emptyRange && closedMs >= r.state.ExpiredUptimeMs {
@@ -103,19 +106,22 @@ func (r *Reader) DeleteExpired(closedBeforeMs int64) error {
 	err = errors.Join(err, listErr)
 	ranges := []keyRange{
 		getPrefixRange(r.archive.newKey(tableReleasedMigration, r.state.Name)),
-		getRangeBefore(r.archive.newKey(tableLostRanges, r.state.Name), oldestMs),
-		getRangeBefore(r.archive.newKey(tableDeliveredRows, r.state.Name), oldestMs),
-		getRangeBefore(r.archive.getDisputePrefix(r.state.Name, shortDispute), oldestMs),
-		getRangeBefore(r.archive.getDisputePrefix(r.state.Name, longDispute), oldestMs),
 		getRangeBefore(r.archive.newKey(tableAnnouncements), horizonMs),
+	}
+	holePrefixes := [][]byte{
+		r.archive.newKey(tableLostRanges, r.state.Name), r.archive.newKey(tableDeliveredRows, r.state.Name),
+		r.archive.getDisputePrefix(r.state.Name, shortDispute), r.archive.getDisputePrefix(r.state.Name, longDispute),
 	}
 	for priority := range schema.Priority(schema.PriorityCount) {
 		ranges = append(ranges, getRangeBefore(r.archive.getLivePrefix(r.state.Name, priority), rollupHorizonMs))
 	}
 	for _, stream := range r.state.Streams {
 		ranges = append(ranges,
-			getRangeBefore(r.archive.newKey(tableRollups, r.state.Name, stream.Channel.Name), horizonMs),
-			getRangeBefore(r.archive.newKey(tableLostSkips, r.state.Name, stream.Channel.Name), oldestMs))
+			getRangeBefore(r.archive.newKey(tableRollups, r.state.Name, stream.Channel.Name), horizonMs))
+		holePrefixes = append(holePrefixes, r.archive.newKey(tableLostSkips, r.state.Name, stream.Channel.Name))
+	}
+	for _, prefix := range holePrefixes {
+		ranges = appendRangesOutside(ranges, getRangeBefore(prefix, oldestMs), preservedEnds)
 	}
 	for _, expired := range ranges {
 		err = errors.Join(err, iterate(r.openIterator, expired, func(key []byte, _ *wire.Reader) error {
@@ -127,4 +133,22 @@ func (r *Reader) DeleteExpired(closedBeforeMs int64) error {
 		return err
 	}
 	return writer.Commit()
+}
+
+// appendRangesOutside appends the parts of keys, a result of getRangeBefore, whose times are in none of excluded. Those
+// ascend by their starts.
+func appendRangesOutside(dst []keyRange, keys keyRange, excluded []timeRange) []keyRange {
+	prefix := keys.lower
+	for _, times := range excluded {
+		start, end := appendKeyTime(prefix, times.minMs), appendKeyTime(prefix, times.maxMs+1)
+		if bytes.Compare(start, keys.upper) >= 0 {
+			break
+		} else if bytes.Compare(keys.lower, start) < 0 {
+			dst = append(dst, keyRange{lower: keys.lower, upper: start})
+		}
+		if keys.lower = end; bytes.Compare(end, keys.upper) >= 0 {
+			return dst
+		}
+	}
+	return append(dst, keys)
 }

@@ -61,6 +61,9 @@ func (a *Archive) ReadRegimeSample(layout schema.Hash) ([]byte, error) {
 func (a *Archive) readModel(source iteratorSource, hash codec.ModelHash) ([]byte, error) {
 	data, err := readValue(source, a.getModelKey(hash))
 	if err == nil && data == nil {
+		data, err = readValue(source, binary.BigEndian.AppendUint64(a.newKey(tablePreservedModels), uint64(hash)))
+	}
+	if err == nil && data == nil {
 		err = fmt.Errorf("%w: model %v is missing", errCorrupt, hash)
 	}
 	return data, err

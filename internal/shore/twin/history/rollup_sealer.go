@@ -61,8 +61,8 @@ type sealRound struct {
 	// periodMs is the time between rounds, and no range ends after limitMs.
 	periodMs, limitMs int64
 	files             []rollupFile
-	// lostRanges holds the ranges of the files that no twin has.
-	lostRanges []timeRange
+	// lostFiles holds those of files that no twin has.
+	lostFiles []rollupFile
 	// due holds the end of each range to seal, by its start.
 	due map[int64]int64
 	// hasDeferred means that a change of a file waits for a later round. The files have all changes before
@@ -99,11 +99,8 @@ func (s *rollupSealer) sealDueRanges(ctx context.Context, state *SealState) erro
 	if err != nil || slices.ContainsFunc(round.files, func(file rollupFile) bool { return file.index > state.Index }) {
 		return err
 	}
-	for _, file := range round.files {
-		if s.archive.isLost(&file) {
-			round.lostRanges = append(round.lostRanges, timeRange{file.fromMs, file.toMs - 1})
-		}
-	}
+	round.lostFiles = slices.DeleteFunc(slices.Clone(round.files),
+		func(file rollupFile) bool { return !s.archive.isLost(&file) })
 	round.findDueRanges(ctx)
 	s.openSpans = round.openSpans
 	for _, fromMs := range slices.Sorted(maps.Keys(round.due)) {
@@ -112,12 +109,14 @@ func (s *rollupSealer) sealDueRanges(ctx context.Context, state *SealState) erro
 		}
 		round.addError(round.writeFile(ctx, fromMs, round.due[fromMs]))
 	}
+	isDiskFull := errors.Is(round.err, store.ErrNoSpace) || errors.Is(round.err, syscall.ENOSPC)
+	round.addError(round.updatePreservedSpans(isDiskFull))
 	result := round.err
 	if !round.needsRetry {
 		s.roundMs = round.limitMs
 	}
 	// Only expiry frees a full disk.
-	if !round.needsRetry || errors.Is(result, store.ErrNoSpace) || errors.Is(result, syscall.ENOSPC) {
+	if !round.needsRetry || isDiskFull {
 		result = errors.Join(result, s.writeSealedMark(round.getSealedMark(), state.Generation))
 	}
 	if result == nil && !round.hasDeferred {
@@ -184,7 +183,8 @@ func (r *sealRound) findRange(timeMs int64) (fromMs, toMs int64, found bool) {
 			return fromMs, toMs, true
 		case toMs > r.limitMs:
 		// The parts of a range stay in their own files while one is lost.
-		case slices.ContainsFunc(r.lostRanges, func(lost timeRange) bool { return lost.overlaps(fromMs, toMs) }):
+		case slices.ContainsFunc(r.lostFiles,
+			func(lost rollupFile) bool { return lost.fromMs < toMs && fromMs < lost.toMs }):
 		// A month is too large to write again for each late row.
 		case lengthMs == monthFileMs && toMs > r.state.HorizonMs:
 		case lengthMs > rollupMs || r.periodMs < shortFileMs:
@@ -225,7 +225,7 @@ func (r *sealRound) findDueRanges(ctx context.Context) {
 		}
 	}
 	limits, err := r.archive.ReadExpiryLimits()
-	r.addError(err)
+	r.addError(errors.Join(err, r.addPreservedRanges()))
 	for _, name := range r.devices.ListDeviceNames() {
 		if r.addError(throttle.Wait(ctx)); r.isAborted {
 			break

@@ -40,13 +40,18 @@ func (s *Sealer) iterateQueue(fromMs, toMs int64, visit func(span *queuedSpan, e
 	keys := keyRange{lower: appendKeyTime(prefix, fromMs), upper: appendKeyTime(prefix, toMs)}
 	return iterate(s.archive.store.DB.NewIter, keys, func(_ []byte, value *wire.Reader) error {
 		lookahead := *value
-		span := &queuedSpan{device: value.ReadString()}
-		entry := *value
-		closedMs := value.ReadVarint()
-		span.Span, span.schemaHash = readSpanFields(value)
-		span.entry, span.closedMs, span.isClosed = bytes.Clone(entry.ReadRest()), closedMs, true
-		return visit(span, lookahead.ReadRest())
+		return visit(readQueuedSpan(value), lookahead.ReadRest())
 	})
+}
+
+// readQueuedSpan reads a device's name and a value of its index.
+func readQueuedSpan(value *wire.Reader) *queuedSpan {
+	span := &queuedSpan{device: value.ReadString()}
+	entry := *value
+	closedMs := value.ReadVarint()
+	span.Span, span.schemaHash = readSpanFields(value)
+	span.entry, span.closedMs, span.isClosed = bytes.Clone(entry.ReadRest()), closedMs, true
+	return span
 }
 
 // enqueueEarlierSpans adds the spans that earlier releases have closed to the queue, once per Store.

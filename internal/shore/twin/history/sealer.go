@@ -259,8 +259,16 @@ func (s *Sealer) addSpan(builder *chainBuilder, span *queuedSpan) (err error) {
 // expireFiles unlinks the files that have nothing within retention, and any others that are not listed.
 func (s *Sealer) expireFiles() error {
 	siteStore, writer := s.archive.store, s.archive.NewWriter()
-	err := s.archive.iteratePartitions(siteStore.DB.NewIter, 0, func(sealed partition) error {
-		if sealed.expiryMs < s.state.HorizonMs || sealed.endMs <= s.state.ExpiredUptimeMs {
+	var preservedUptimesMs []int64
+	err := s.archive.iteratePreservedSpans(siteStore.DB.NewIter,
+		func(_ []byte, span *queuedSpan) { preservedUptimesMs = append(preservedUptimesMs, span.closedMs) })
+	if err != nil {
+		return err
+	}
+	err = s.archive.iteratePartitions(siteStore.DB.NewIter, 0, func(sealed partition) error {
+		if (sealed.expiryMs < s.state.HorizonMs || sealed.endMs <= s.state.ExpiredUptimeMs) &&
+			!slices.ContainsFunc(preservedUptimesMs,
+				func(closedMs int64) bool { return sealed.startMs <= closedMs && closedMs < sealed.endMs }) {
 			writer.deleteKey(siteStore.Sealed.GetManifestKey(sealed.fileName))
 		}
 		return nil

@@ -111,6 +111,8 @@ type Span struct {
 	// closedMs is the uptime at which the span was closed. A listing sets it, with isClosed.
 	closedMs int64
 	isClosed bool
+	// isPreserved means that the span does not expire; see preservedRange. A listing sets it.
+	isPreserved bool
 	// rowLimit is 0, or the earlier rowCount at which a scan of this copy stops. It is not stored.
 	rowLimit uint64
 	// tail holds the length-prefixed frames after the last chunk. It is only appended to.

@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -33,10 +34,15 @@ func (r *Reader) listStreamSpans(fromMs, toMs int64) ([]*Span, error) {
 // listLaneSpans is listStreamSpans for the priorities with a bit in lanes. It has every span that Pebble lists, and
 // reads only the sealed files with rows before sealedToMs.
 func (r *Reader) listLaneSpans(fromMs, toMs, sealedToMs int64, lanes uint8) ([]*Span, error) {
-	var spans []*Span
+	preserved, err := r.listPreservedSpans()
+	if err != nil {
+		return nil, err
+	}
+	spans := slices.DeleteFunc(slices.Collect(maps.Values(preserved)),
+		func(span *Span) bool { return lanes>>span.Priority&1 == 0 || !span.rows.overlaps(fromMs, toMs) })
 	addSpan := func(span Span) {
 		span.rows = span.getRetainedRows(r.state.HorizonMs)
-		if span.rows.overlaps(fromMs, toMs) {
+		if span.rows.overlaps(fromMs, toMs) && preserved[span.id] == nil {
 			spans = append(spans, new(span))
 		}
 	}
@@ -49,7 +55,7 @@ func (r *Reader) listLaneSpans(fromMs, toMs, sealedToMs int64, lanes uint8) ([]*
 		}
 	}
 	keys := getRangeFrom(r.archive.newKey(tableSpans, r.state.Name), fromMs)
-	err := iterate(r.openIterator, keys, func(_ []byte, entry *wire.Reader) error {
+	err = iterate(r.openIterator, keys, func(_ []byte, entry *wire.Reader) error {
 		addEntry(entry)
 		return nil
 	})
@@ -74,13 +80,16 @@ func (r *Reader) readIndexEntry(entry *wire.Reader, lanes uint8) (span Span, isL
 	priority := lookahead.ReadUint8()
 	// While the log is applied again, the Store is ahead of the state.
 	if closedMs < r.state.ExpiredUptimeMs || priority < schema.PriorityCount && lanes>>priority&1 == 0 ||
-		id.Index > r.state.Index || slices.ContainsFunc(r.state.OpenSpans,
-		func(open Span) bool { return open.id == id }) {
+		id.Index > r.state.Index || r.isOpen(id) {
 		return Span{}, false
 	}
 	span = ReadSpan(entry, r.state.Schemas)
 	span.closedMs, span.isClosed = closedMs, true
 	return span, entry.Err() == nil
+}
+
+func (r *Reader) isOpen(id SpanID) bool {
+	return slices.ContainsFunc(r.state.OpenSpans, func(open Span) bool { return open.id == id })
 }
 
 // listPartitions returns the sealed partitions that can have retained rows in a range. Their rows leave out the others.
