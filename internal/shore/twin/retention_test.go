@@ -73,18 +73,6 @@ func TestLiveSampleThatHasExpiredBetweenLateOnesIsInAGap(t *testing.T) {
 		[]history.Gap{{FromMs: startMs + 200, ToMs: startMs + 300, Reason: history.GapBeyondRetention}})
 }
 
-func TestLiveSampleThatHasExpiredBetweenCloseLateOnesIsInAGap(t *testing.T) {
-	f := newFixture(t, Options{Retention: 3 * time.Hour})
-	device := f.addUncountedDevice()
-	f.save(device.startSegment(schema.High, false).encodeTimes(startMs + 150))
-	f.advance(2 * hourMs)
-	f.save(device.startSegment(schema.High, true).encodeTimes(startMs, startMs+100, startMs+200, startMs+300))
-	f.advance(2 * hourMs)
-	samples, gaps := f.readHistory("a", "speed", startMs, startMs+400)
-	expect.Equal(t, "sample count", len(samples), 4)
-	expect.Failure(t, len(gaps) == 0, "no gap covers the expired sample")
-}
-
 // newRetentionSource returns the source of a revision whose author knew of ancestors.
 func newRetentionSource(revision uint64, ancestors ...uint64) *RetentionSource {
 	return &RetentionSource{

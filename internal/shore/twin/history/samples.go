@@ -147,7 +147,7 @@ func (r *Reader) ReadSamples(ctx context.Context, fromMs, toMs int64, visit func
 		finder.gaps, finder.hasPage = finder.gaps[:0], true
 		return visit(page)
 	}
-	err = r.scanRange(ctx, e.spans, r.listStreams(), e.fromMs, e.toMs, func(stream int, samples []Sample) (err error) {
+	visitSamples := func(stream int, samples []Sample) (err error) {
 		for len(samples) > 0 && err == nil {
 			count := countSameDefinition(samples)
 			for _, sample := range samples[:count] {
@@ -165,7 +165,25 @@ func (r *Reader) ReadSamples(ctx context.Context, fromMs, toMs int64, visit func
 			}
 		}
 		return err
-	})
+	}
+	// The parts before the horizon double in length, so that a read which its visitor ends has not searched far beyond.
+	for partMs, lengthMs := e.fromMs, rollupMs; partMs < e.toMs; lengthMs *= 2 {
+		endMs := e.toMs
+		if partMs < r.state.HorizonMs {
+			endMs = min(GetRollupStart(partMs)+lengthMs, r.state.HorizonMs, endMs)
+		}
+		expired, err := e.findExpiredHoles(ctx, partMs, endMs)
+		if err != nil {
+			return err
+		}
+		for stream := range finders {
+			finders[stream].coverage.waiting = mergeHoles(finders[stream].coverage.waiting, expired[stream])
+		}
+		if err := r.scanRange(ctx, e.spans, r.listStreams(), partMs, endMs, visitSamples); err != nil {
+			return err
+		}
+		partMs = endMs
+	}
 	for stream := 0; stream < len(finders) && err == nil; stream++ {
 		finder := &finders[stream]
 		if after := e.after[stream]; after != nil {

@@ -36,6 +36,15 @@ func (r *Reader) ReadWindows(ctx context.Context, fromMs, toMs int64, grid calen
 	if err != nil {
 		return nil, err
 	}
+	if !usesRollups {
+		expired, err := e.findExpiredHoles(ctx, e.fromMs, e.toMs)
+		if err != nil {
+			return nil, err
+		}
+		for stream := range expired {
+			e.holes[stream] = mergeHoles(e.holes[stream], expired[stream])
+		}
+	}
 	builders, err := e.buildWindows(ctx, windows, usesRollups, nil)
 	// A meter can report 0 for days, and then its total again. Looking that far back for every counter that rests at 0
 	// would cost more than repeating the rare read in which one leaves it.
