@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -50,13 +51,27 @@ type namedState struct {
 	durationMs int64
 }
 
-// nameStates gives each state the name that it was written under. A code that had none takes that of the newest list.
+// formatName returns the name that state was written under. A code that had none takes that of the newest list. If the
+// name is not known, the result lists the possible ones, or is the number.
+func (n *stateNames) formatName(state *history.StateTime) string {
+	number := strconv.FormatFloat(state.Code, 'f', -1, 64)
+	if state.IsNumberingUnknown {
+		return number
+	}
+	var names []string
+	for _, numbering := range append([]string{state.Numbering}, state.OtherNumberings...) {
+		name := cmp.Or(n.findName(numbering, state.Code), n.findName(n.newest, state.Code), number)
+		if !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return strings.Join(names, " or ")
+}
+
+// nameStates adds up the states of window with one code and one name.
 func (n *stateNames) nameStates(window *history.Window) (states []namedState) {
 	for _, state := range window.States {
-		name := cmp.Or(n.findName(state.Numbering, state.Code), n.findName(n.newest, state.Code))
-		if name == "" {
-			name = strconv.FormatFloat(state.Code, 'f', -1, 64)
-		}
+		name := n.formatName(&state)
 		index := slices.IndexFunc(states, func(other namedState) bool {
 			return other.code == state.Code && other.name == name
 		})

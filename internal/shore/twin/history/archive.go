@@ -34,6 +34,7 @@ const (
 	tablePreservedSpans    = 'h'
 	tableRegimeSamples     = 'w'
 	tableRebuildQueue      = 'q'
+	tableReleasedLists     = 'n'
 	tableReleasedMigration = 'm'
 	tableReplacedFiles     = 'g'
 	tableRestoredRetention = 'b'

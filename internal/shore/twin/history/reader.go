@@ -118,6 +118,9 @@ type Reader struct {
 	omitsUnreadable bool
 	// peerFile, which may be nil, supplies the sealed rollups that this replica lacks.
 	peerFile *peerFile
+	// releasedEndsMs is DeviceState.ListEndsMs for the files of 0.5.0, once it is needed. A later list has
+	// math.MinInt64.
+	releasedEndsMs []int64
 }
 
 // NewReader returns a Reader of state and the Store. No entry may have been applied since state

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -146,17 +145,22 @@ type windowHoles struct {
 // append appends the uncompressed encoding of b, whose Summaries it modifies.
 func (b *rollupBlock) append(dst []byte, definitions []definedChannel) []byte {
 	var hashes []uint64
-	positions := map[uint16]uint16{}
+	type definitionKey struct {
+		schemaIndex  uint16
+		hasNumbering bool
+	}
+	positions := map[definitionKey]uint16{}
 	for index := range b.summaries {
 		summary := &b.summaries[index]
-		if _, isListed := positions[summary.schemaIndex]; !isListed {
+		key := definitionKey{summary.schemaIndex, summary.flags&summaryLacksNumbering == 0}
+		if _, isListed := positions[key]; !isListed {
 			definition := &definitions[summary.schemaIndex]
-			positions[summary.schemaIndex] = uint16(len(hashes))
-			if hashes = append(hashes, hashDefinition(definition)); definition.isCode {
+			positions[key] = uint16(len(hashes))
+			if hashes = append(hashes, hashDefinition(definition)); definition.isCode && key.hasNumbering {
 				hashes = append(hashes, hashNumbering(definition))
 			}
 		}
-		summary.schemaIndex = positions[summary.schemaIndex]
+		summary.schemaIndex, summary.flags = positions[key], summary.flags&^summaryLacksNumbering
 	}
 	dst = binary.AppendUvarint(binary.AppendVarint(dst, b.liveEndMs), uint64(len(hashes)))
 	for _, hash := range hashes {
@@ -200,8 +204,12 @@ func (r *Reader) parseBlock(file *rollupFile, value []byte, stream int, endMs in
 	if err := errors.Join(err, reader.Err()); err != nil {
 		return rollupBlock{}, fmt.Errorf("%w: sealed rollups: %w", errCorrupt, err)
 	}
+	isComplete, err := r.resolveDefinitions(&block, stream, hashes)
+	if err != nil {
+		return rollupBlock{}, err
+	}
 	// While the log is applied again, the Store is ahead of the state.
-	if !r.resolveDefinitions(&block, stream, hashes) && r.state.ListGeneration == 0 && file.index <= r.state.Index {
+	if !isComplete && r.state.ListGeneration == 0 && file.index <= r.state.Index {
 		return rollupBlock{}, fmt.Errorf("%w: %s has rollups of channel %q with a definition that no channel list "+
 			"of device %q has", errCorrupt, file.name, r.state.Streams[stream].Channel.Name, r.state.Name)
 	}
@@ -210,26 +218,30 @@ func (r *Reader) parseBlock(file *rollupFile, value []byte, stream int, endMs in
 
 // resolveDefinitions replaces each index into hashes in the Summaries of block by that of a channel list. It removes
 // those that no list defines, and reports whether there were none.
-func (r *Reader) resolveDefinitions(block *rollupBlock, stream int, hashes []uint64) (isComplete bool) {
-	definitions, count := r.definitions[stream], 0
-	candidates, hasChoice := make([][]int, len(hashes)), make([]bool, len(hashes))
+func (r *Reader) resolveDefinitions(block *rollupBlock, stream int, hashes []uint64) (isComplete bool, err error) {
+	// uses is nil for a hash that needs no numbering, or that is followed by a known one.
+	matches, uses, count := make([]*definedChannel, len(hashes)), make([][]numberingUse, len(hashes)), 0
 	for position := range hashes {
-		candidates[position] = listMatchingDefinitions(definitions, hashes[position:])
-		hasChoice[position] = slices.ContainsFunc(candidates[position], func(index int) bool {
-			return definitions[index].schemaIndex != definitions[candidates[position][0]].schemaIndex
-		})
+		var lacksNumbering bool
+		if matches[position], lacksNumbering = findDefinition(r.definitions[stream], hashes[position:]); lacksNumbering {
+			if uses[position], err = r.listNumberingUses(stream, matches[position]); err != nil {
+				return false, err
+			}
+		}
 	}
 	for index := range block.summaries {
 		summary := &block.summaries[index]
-		position := summary.schemaIndex
-		if len(candidates[position]) == 0 {
+		definition := matches[summary.schemaIndex]
+		if definition == nil {
 			continue
 		}
-		definition := &definitions[candidates[position][0]]
-		if hasChoice[position] {
-			definition = &definitions[r.findListInUse(candidates[position], summary.lastMs)]
+		if possible := uses[summary.schemaIndex]; possible != nil {
+			possible = selectPossibleUses(possible, summary.firstMs)
+			if definition = possible[0].definition; len(possible) > 1 || r.state.ListGeneration != 0 {
+				summary.flags |= summaryLacksNumbering
+			}
 		}
-		if hasChoice[position] || definition.hasIncrease && summary.canHideIrregularStep() {
+		if summary.flags&summaryLacksNumbering != 0 || definition.hasIncrease && summary.canHideIrregularStep() {
 			block.outdatedMs = append(block.outdatedMs, summary.firstMs)
 		}
 		if summary.schemaIndex = definition.schemaIndex; count < index {
@@ -238,30 +250,22 @@ func (r *Reader) resolveDefinitions(block *rollupBlock, stream int, hashes []uin
 		count++
 	}
 	isComplete, block.summaries = count == len(block.summaries), block.summaries[:count]
-	return isComplete
+	return isComplete, nil
 }
 
-// listMatchingDefinitions returns the indexes of the definitions with the first of hashes. If the second is the
-// hashNumbering of one, that is the only one.
-func listMatchingDefinitions(definitions []definedChannel, hashes []uint64) (indexes []int) {
+// findDefinition returns one of definitions with the first of hashes, or nil. For a code, it is the one whose
+// hashNumbering is the second, unless it lacksNumbering.
+func findDefinition(definitions []definedChannel, hashes []uint64) (match *definedChannel, lacksNumbering bool) {
 	for index := range definitions {
 		definition := &definitions[index]
 		if definition.channel == nil || hashDefinition(definition) != hashes[0] {
 			continue
 		} else if !definition.isCode || len(hashes) > 1 && hashNumbering(definition) == hashes[1] {
-			return []int{index}
+			return definition, false
 		}
-		indexes = append(indexes, index)
+		match = definition
 	}
-	return indexes
-}
-
-// findListInUse returns the oldest of the channel lists at indexes that had not ended by timeMs, or else the last to
-// end. A list that was used again thus also covers the time of those in between, whose starts are unknown.
-func (r *Reader) findListInUse(indexes []int, timeMs int64) int {
-	return slices.MaxFunc(indexes, func(a, b int) int {
-		return cmp.Compare(min(r.state.ListEndsMs[a], timeMs+1), min(r.state.ListEndsMs[b], timeMs+1))
-	})
+	return match, match != nil
 }
 
 // iterateBlocks passes the encoded blocks of streams that file has in a range to visit, each with its index in streams.

@@ -27,18 +27,22 @@ func TestHashesOfDefinitionsNeverChange(t *testing.T) {
 	})
 }
 
-func TestRollupsWithoutANumberingTakeNoListThatWasUndone(t *testing.T) {
-	for name, test := range map[string]struct {
-		endsMs   []int64
-		expected int
-	}{
-		"undone":                {[]int64{math.MaxInt64, 200}, 0},
-		"undone and replaced":   {[]int64{300, 200, math.MaxInt64}, 0},
-		"replaced later":        {[]int64{200, math.MaxInt64}, 0},
-		"replaced earlier":      {[]int64{50, math.MaxInt64}, 1},
-		"all have ended before": {[]int64{60, 50}, 0},
+func TestRollupsWithoutANumberingTakeEachListThatHadNotEnded(t *testing.T) {
+	for name, test := range map[string]struct{ endsMs, expected []int64 }{
+		"undone":                {[]int64{math.MaxInt64, 200}, []int64{math.MaxInt64, 200}},
+		"replaced later":        {[]int64{200, math.MaxInt64}, []int64{200, math.MaxInt64}},
+		"replaced earlier":      {[]int64{50, math.MaxInt64}, []int64{math.MaxInt64}},
+		"added after 0.5.0":     {[]int64{math.MaxInt64, math.MinInt64}, []int64{math.MaxInt64}},
+		"all have ended before": {[]int64{60, 50}, []int64{60}},
 	} {
-		reader := Reader{state: DeviceState{ListEndsMs: test.endsMs}}
-		expect.Equal(t, name, reader.findListInUse([]int{0, 1, 2}[:len(test.endsMs)], 100), test.expected)
+		var uses []numberingUse
+		for _, endMs := range test.endsMs {
+			uses = append(uses, numberingUse{endMs: endMs})
+		}
+		var actual []int64
+		for _, use := range selectPossibleUses(uses, 100) {
+			actual = append(actual, use.endMs)
+		}
+		expect.Equal(t, name, actual, test.expected)
 	}
 }

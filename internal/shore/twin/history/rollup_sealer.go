@@ -234,20 +234,20 @@ func (r *sealRound) findDueRanges(ctx context.Context) {
 			reader.DecodeSerially()
 			r.addError(r.addLiveRollups(reader))
 			r.addError(r.addSpans(ctx, reader))
-			if limits.Sealed == (SealedMark{}) {
-				r.addOutdatedFiles(reader, reader.hasIncrease, r.state.HorizonMs)
-				// Expired rollups get their numbering too, before a rollout changes the ends of the lists.
-				r.addOutdatedFiles(reader, reader.hasSeveralNumberings, r.state.RollupHorizonMs)
+			isFirstRound := limits.Sealed == SealedMark{}
+			if r.addError(r.recordReleasedLists(reader, isFirstRound)); isFirstRound {
+				r.addOutdatedFiles(reader)
 			}
 			return r.addDisputes(reader)
 		}))
 	}
 }
 
-// addOutdatedFiles adds the files of 0.5.0 with an outdated rollup from fromMs on, of a stream that isAffected. It is
-// part of the first round after that release, which stored no SealedMark.
-func (r *sealRound) addOutdatedFiles(reader *Reader, isAffected func(stream int) bool, fromMs int64) {
-	streams := slices.DeleteFunc(reader.listStreams(), func(stream int) bool { return !isAffected(stream) })
+// addOutdatedFiles adds the files of 0.5.0 with an outdated rollup whose samples remain. It is part of the first round
+// after that release, which stored no SealedMark.
+func (r *sealRound) addOutdatedFiles(reader *Reader) {
+	fromMs, streams := r.state.HorizonMs, slices.DeleteFunc(reader.listStreams(),
+		func(stream int) bool { return !reader.hasIncrease(stream) && !reader.hasSeveralNumberings(stream) })
 	for index := range r.files {
 		file := &r.files[index]
 		if len(streams) == 0 || file.toMs <= fromMs || r.due[file.fromMs] != 0 {

@@ -228,7 +228,7 @@ func (e *extent) buildBlock(target *rollupRange, toMs int64) rollupBlock {
 		case summary.firstMs >= toMs:
 			return e.addHoles(block, target)
 		case canContinue && block.summaries[count-1].schemaIndex == definition.schemaIndex &&
-			(block.summaries[count-1].flags|summary.flags)&summaryIsRounded == 0 &&
+			(block.summaries[count-1].flags|summary.flags)&(summaryIsRounded|summaryLacksNumbering) == 0 &&
 			(!definition.hasIncrease || !summary.followsIrregularStep(&block.summaries[count-1])):
 			block.summaries[count-1].merge(summary, &definition.Definition)
 		default:

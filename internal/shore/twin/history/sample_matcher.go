@@ -60,7 +60,7 @@ func (m *sampleMatcher) matchSamples(ctx context.Context, spans []*Span, isRetai
 func (w *matchedWindow) addSample(sample Sample, definition *definedChannel) {
 	for index := range w.expected {
 		if expected := &w.expected[index]; expected.firstMs <= sample.TimeMs && sample.TimeMs <= expected.lastMs &&
-			expected.schemaIndex == definition.schemaIndex {
+			(expected.schemaIndex == definition.schemaIndex || expected.flags&summaryLacksNumbering != 0) {
 			w.actual[index].Add(sample, &definition.Definition)
 			return
 		}

@@ -45,6 +45,9 @@ const (
 	summaryEndsWithEstimatedTime
 	summaryHasRun
 	summaryHasBoundary
+	// summaryLacksNumbering means that the samples can have been written under other states than those of schemaIndex.
+	// Only a file of rollups gives it, and it is not encoded.
+	summaryLacksNumbering
 	// summaryIsWhole means that the squares, the bounds of resets and the states are valid. The releases lacked them.
 	summaryIsWhole = 1 << 6
 	// summaryIsRounded means that round has changed the Summary, which is then not merged.

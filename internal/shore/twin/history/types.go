@@ -104,8 +104,11 @@ func (e Estimate) isFinite() bool {
 type StateTime struct {
 	Code       float64
 	DurationMs int64
-	// Numbering is the schema.Channel.States that the samples were written under.
-	Numbering string
+	// Numbering is the schema.Channel.States that the samples were written under. If their rollup does not state it,
+	// it can also be any of OtherNumberings, or any at all if IsNumberingUnknown.
+	Numbering          string
+	OtherNumberings    []string
+	IsNumberingUnknown bool
 }
 
 // MeanStatus states how a Window's mean was computed, or why it has none.

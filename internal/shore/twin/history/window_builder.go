@@ -101,7 +101,7 @@ func (b *windowBuilder) addSummary(summary *Summary) {
 	b.visitOverlaps(series, summary.firstMs, summary.firstMs+1, func(window *windowTotals, _ int64) {
 		window.addSamples(summary, series.period)
 		if series.channel.IsCode() {
-			window.addStates(summary, definition)
+			window.addStates(summary, definition, b.extent.reader.findNumbering(b.stream, summary, definition))
 		}
 	})
 	b.previous = *summary
@@ -117,7 +117,8 @@ func (b *windowBuilder) addStretch(measured stretch) {
 	isHeld := b.previous.last.weight != 0
 	b.visitOverlaps(series, startMs, measured.gapStartMs, func(window *windowTotals, overlapMs int64) {
 		if window.coveredMs += overlapMs; isHeld && series.channel.IsCode() {
-			window.addLastState(&b.previous, b.coverage.definition, overlapMs)
+			numbering := b.extent.reader.findNumbering(b.stream, &b.previous, b.coverage.definition)
+			window.addLastState(&b.previous, numbering, overlapMs)
 		}
 	})
 	if !isHeld {

@@ -25,9 +25,9 @@ type windowTotals struct {
 	states []numberedStates
 }
 
-// numberedStates holds the times of the codes of a schema.Channel.States.
+// numberedStates holds the times of the codes of a schema.Channel.States. numbering has no code and no duration.
 type numberedStates struct {
-	numbering string
+	numbering StateTime
 	times     stateTimes
 }
 
@@ -56,10 +56,13 @@ func (t *windowTotals) addValues(summary *Summary, values *weightedValues, weigh
 	t.lacksDeviation = t.lacksDeviation || !summary.isWhole() && values.minimum != values.maximum
 }
 
-// getStateTimes returns the times of the samples with definition.
-func (t *windowTotals) getStateTimes(definition *definedChannel) *stateTimes {
-	numbering := definition.channel.States
-	index := slices.IndexFunc(t.states, func(states numberedStates) bool { return states.numbering == numbering })
+// getStateTimes returns the times of the samples with numbering.
+func (t *windowTotals) getStateTimes(numbering StateTime) *stateTimes {
+	index := slices.IndexFunc(t.states, func(states numberedStates) bool {
+		return states.numbering.Numbering == numbering.Numbering &&
+			states.numbering.IsNumberingUnknown == numbering.IsNumberingUnknown &&
+			slices.Equal(states.numbering.OtherNumberings, numbering.OtherNumberings)
+	})
 	if index < 0 {
 		index, t.states = len(t.states), append(t.states, numberedStates{numbering: numbering})
 	}
@@ -67,8 +70,8 @@ func (t *windowTotals) getStateTimes(definition *definedChannel) *stateTimes {
 }
 
 // addStates includes the time in each state between the samples of summary. A code that a float64 rounds has none.
-func (t *windowTotals) addStates(summary *Summary, definition *definedChannel) {
-	switch held, times := &summary.held, t.getStateTimes(definition); {
+func (t *windowTotals) addStates(summary *Summary, definition *definedChannel, numbering StateTime) {
+	switch held, times := &summary.held, t.getStateTimes(numbering); {
 	case summary.maxBound != 0:
 	case definition.isCode && summary.isWhole():
 		*times = times.addTimes(summary.getStates())
@@ -78,8 +81,8 @@ func (t *windowTotals) addStates(summary *Summary, definition *definedChannel) {
 }
 
 // addLastState includes durationMs in the state of the last sample of summary, which is good.
-func (t *windowTotals) addLastState(summary *Summary, definition *definedChannel, durationMs int64) {
-	switch times := t.getStateTimes(definition); {
+func (t *windowTotals) addLastState(summary *Summary, numbering StateTime, durationMs int64) {
+	switch times := t.getStateTimes(numbering); {
 	case summary.maxBound != 0:
 	case summary.hasRun():
 		*times = times.addTime(summary.getLastGood().Value, durationMs)
@@ -116,7 +119,9 @@ func (t *windowTotals) getWindow(fromMs, lengthMs int64, channel *schema.Channel
 func (t *windowTotals) listStates() (states []StateTime) {
 	for _, numbered := range t.states {
 		for code, durationMs := range numbered.times.iteratePairs() {
-			states = append(states, StateTime{code, durationMs, numbered.numbering})
+			state := numbered.numbering
+			state.Code, state.DurationMs = code, durationMs
+			states = append(states, state)
 		}
 	}
 	slices.SortStableFunc(states, func(a, b StateTime) int { return cmp.Compare(a.Code, b.Code) })

@@ -13,7 +13,7 @@ import (
 func TestExpiredStatesWithoutANumberingKeepTheNamesOfALateImport(t *testing.T) {
 	t.Parallel()
 	const expected = "Running=1;Idle=2"
-	readNumbering := func(isImported bool) string {
+	readNumberings := func(isImported bool) []string {
 		f := newSealingFixture(t, vfs.NewMem(), rollupOptions)
 		channel := schema.Channel{Name: "meter", Interval: time.Minute, States: "Fault=1"}
 		device := f.addDevice("a", channel)
@@ -32,9 +32,17 @@ func TestExpiredStatesWithoutANumberingKeepTheNamesOfALateImport(t *testing.T) {
 		f.site.devices[0].info.Schema.Channels[0].States = expected
 		expect.NoError(t, f.store.DB.Delete(f.store.NewKey('S'), nil))
 		f.maintainFor(4 * hourMs)
-		return f.readWindows("meter", timeMs, timeMs+1, time.Hour)[0].States[0].Numbering
+		state := f.readWindows("meter", timeMs, timeMs+1, time.Hour)[0].States[0]
+		// The file is written again when it becomes part of a month, after a further renumbering.
+		channel.States = "Stopped=1"
+		f.register(device.restart(t, []schema.Channel{channel}))
+		names := f.listRollupFiles()
+		f.maintainFor(33 * dayMs)
+		f.maintainFor(dayMs)
+		expect.Equal(t, "the file has been replaced", f.listRollupFiles()[0] != names[0], true)
+		expect.Equal(t, "later state", f.readWindows("meter", timeMs, timeMs+1, time.Hour)[0].States[0], state)
+		return append([]string{state.Numbering}, state.OtherNumberings...)
 	}
-	expect.Equal(t, "the numbering of a live row", readNumbering(false), expected)
-	numbering := readNumbering(true)
-	expect.Failure(t, numbering == "Fault=1", "the numbering is %q, expected %q", numbering, expected)
+	expect.Equal(t, "the numberings of a live row", readNumberings(false), []string{expected})
+	expect.Equal(t, "the numberings of an imported row", readNumberings(true), []string{"Fault=1", expected})
 }
