@@ -63,7 +63,8 @@ func TestRegularLateRowsNextToExpiredOnesHaveNoGap(t *testing.T) {
 	f := newSiteWithLateRows(t, timesMs[:100], timesMs[100:], 4*hourMs)
 	samples, gaps := f.readHistory("a", "speed", startMs, startMs+12*minuteMs)
 	expect.Equal(t, "sample count", len(samples), len(timesMs)-100)
-	expect.Equal(t, "gaps", gaps, []history.Gap{{FromMs: startMs, ToMs: timesMs[100], Reason: history.GapBeyondRetention}})
+	expect.Equal(t, "gaps", gaps,
+		[]history.Gap{{FromMs: startMs, ToMs: timesMs[100], Reason: history.GapBeyondRetention}})
 
 	// Without the rollups, nothing proves that.
 	f.loseFile(f.listRollupFiles()[0])

@@ -231,18 +231,17 @@ func generateFaultyReadings(random *rand.Rand, maxRunLength int, errorValue floa
 
 func TestSequencesOfZerosAndErrorValuesAddNoIncrease(t *testing.T) {
 	t.Parallel()
-	checkFaultSequences(t, 999_999_999, nil)
+	checkFaultSequences(t, 999_999_999)
 }
 
 // The rise from math.MaxInt32 to math.MaxUint32 is no jump on a channel with a bound.
 func TestSequencesOfZerosAndSimilarErrorValuesAddNoIncrease(t *testing.T) {
 	t.Parallel()
-	checkFaultSequences(t, math.MaxInt32, map[uint64]int64{7: 140, 19: 120})
+	checkFaultSequences(t, math.MaxInt32)
 }
 
-// checkFaultSequences checks 60 seeds. failingMinutes maps a seed to the start of the one window that is expected to be
-// wrong when it is read alone.
-func checkFaultSequences(t *testing.T, errorValue float64, failingMinutes map[uint64]int64) {
+// checkFaultSequences checks 60 seeds.
+func checkFaultSequences(t *testing.T, errorValue float64) {
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -251,8 +250,6 @@ func checkFaultSequences(t *testing.T, errorValue float64, failingMinutes map[ui
 			readings := generateFaultyReadings(random, map[bool]int{true: 10, false: 85}[isShort], errorValue)
 			f := newSealingFixture(t, vfs.NewMem(), rollupOptions)
 			f.saveReadings(f.addMeter(newMeterChannel(time.Minute, 0.5*float64(seed/2%2))), readings, true)
-			failingMinute, isFailureExpected := failingMinutes[seed]
-			isReproduced := false
 			for range 2 {
 				windows := f.readWindows("meter", startMs, startMs+8*hourMs, history.RollupLength)
 				expect.Equal(t, "increase before the fault", isIncreaseWithinBound(windows[0], 100), true)
@@ -260,24 +257,17 @@ func checkFaultSequences(t *testing.T, errorValue float64, failingMinutes map[ui
 				for _, together := range windows {
 					alone := f.readWindows("meter", together.FromMs, together.FromMs+1, history.RollupLength)[0]
 					reference := computeReferenceWindow(readings, minuteMs, alone.FromMs, alone.ToMs)
-					for index, window := range []history.Window{together, alone} {
+					for _, window := range []history.Window{together, alone} {
 						// A long fault can be a reset and a standstill. What the meter counted in it shows at its end.
 						excess := window.Increase.Value - window.Increase.Bound - readings[len(readings)-1].total
 						if window.HasIncrease &&
 							(excess > 0 || isShort && !isIncreaseWithinBound(window, reference.lowIncrease)) {
-							minute := (window.FromMs - startMs) / minuteMs
-							isReproduced = isFailureExpected && index == 1 && minute == failingMinute
-							if !isReproduced {
-								t.Fatalf("minute %d: increase %+v", minute, window.Increase)
-							}
+							t.Fatalf("minute %d: increase %+v", (window.FromMs-startMs)/minuteMs, window.Increase)
 						}
 					}
 				}
 				f.endSegments()
 				f.maintainFor(dayMs)
-			}
-			if isFailureExpected {
-				expect.Failure(t, isReproduced, "a rise between two error values counts from minute %d", failingMinute)
 			}
 		})
 	}

@@ -36,7 +36,8 @@ func (r *Reader) readReleasedLists() (releasedLists, error) {
 
 // precedesAny reports whether 0.5.0 has written one of files after the record.
 func (l *releasedLists) precedesAny(files []rollupFile) bool {
-	return slices.ContainsFunc(files, func(file rollupFile) bool { return file.rowCounts == nil && file.timeMs > l.timeMs })
+	return slices.ContainsFunc(files,
+		func(file rollupFile) bool { return file.rowCounts == nil && file.timeMs > l.timeMs })
 }
 
 // recordReleasedLists stores the device's lists in the first round after 0.5.0.
@@ -114,7 +115,8 @@ func selectPossibleUses(uses []numberingUse, timeMs int64) []numberingUse {
 	for _, use := range uses {
 		lastEndMs = max(lastEndMs, use.endMs)
 	}
-	return slices.DeleteFunc(slices.Clone(uses), func(use numberingUse) bool { return use.endMs < min(timeMs, lastEndMs) })
+	return slices.DeleteFunc(slices.Clone(uses),
+		func(use numberingUse) bool { return use.endMs < min(timeMs, lastEndMs) })
 }
 
 // findNumbering returns the numbering of the samples of summary, which is of stream and has definition.

@@ -223,7 +223,8 @@ func (r *Reader) resolveDefinitions(block *rollupBlock, stream int, hashes []uin
 	matches, uses, count := make([]*definedChannel, len(hashes)), make([][]numberingUse, len(hashes)), 0
 	for position := range hashes {
 		var lacksNumbering bool
-		if matches[position], lacksNumbering = findDefinition(r.definitions[stream], hashes[position:]); lacksNumbering {
+		matches[position], lacksNumbering = findDefinition(r.definitions[stream], hashes[position:])
+		if lacksNumbering {
 			if uses[position], err = r.listNumberingUses(stream, matches[position]); err != nil {
 				return false, err
 			}

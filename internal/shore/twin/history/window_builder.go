@@ -28,8 +28,8 @@ type windowBuilder struct {
 	currentDefinition *definedChannel
 	// index is that of the window that was visited last.
 	index int
-	// needsFormerTotal makes the search before the read go on past the zeros of a counter.
-	needsFormerTotal bool
+	// needsOrigin makes the search before the read go on past the rest of a counter.
+	needsOrigin bool
 	// lacksBefore and lacksAfter mean that the search for a counter's samples on that side needed an unavailable file.
 	lacksBefore, lacksAfter bool
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // counterSearchRangesMs holds how far from a read the good samples of a counter are looked for, in turn. The ranges
-// beyond monthFileMs serve only windowBuilder.needsFormerTotal.
+// beyond monthFileMs serve only windowBuilder.needsOrigin.
 var counterSearchRangesMs = [...]int64{maxExcursionMs, blockMs, monthFileMs, 12 * monthFileMs, maxWindowRangeMs}
 
 // maxIrregularStepCount limits counterTrack.irregularSteps and counterTrack.loweringSteps.
@@ -23,7 +23,7 @@ type counterStep struct {
 	total Point
 	// isHidden means that the step lies within a Summary, and isUncertain that this can also have risen steadily.
 	isHidden, isUncertain bool
-	// isAbrupt means that the Summary hasTwoLevels, which a steady rise does not give.
+	// isAbrupt means that the step is a single one, or that its Summary hasTwoLevels, unlike a steady rise.
 	isAbrupt bool
 	// isAcrossGap means that a gap or bad samples lie within the step, so that a jump can be a steady rise.
 	isAcrossGap bool
@@ -51,10 +51,17 @@ type counterTrack struct {
 	hasRisen bool
 	// intervalMs is that of the last sample.
 	intervalMs int64
-	// hasPositive means that a sample was above 0, and hasJumpFromZero that the first such one followed a 0.
-	hasPositive, hasJumpFromZero bool
-	// firstPositiveEndMs is the last time of the first Summary with such a sample.
-	firstPositiveEndMs int64
+	// hasPositive means that a sample was above 0.
+	hasPositive bool
+	// needsOrigin means that the increases up to dependentEndMs depend on how the counter has reached its first level:
+	// it has left 0, or has risen abruptly from a rest.
+	needsOrigin    bool
+	dependentEndMs int64
+	level          levelTrack
+}
+
+func (t *counterTrack) requestOrigin(endMs int64) {
+	t.needsOrigin, t.dependentEndMs = true, max(t.dependentEndMs, endMs)
 }
 
 // visitCounters calls visit with the totals of each window of series that overlaps a range.
@@ -96,7 +103,9 @@ func (b *windowBuilder) addCounterSamples(summary *Summary) {
 		b.addCounterStep(series, counterStep{from: track.lastGood, to: all.first}, definition.gapThresholdMs)
 	}
 	if !track.hasPositive && hasPositiveSample(*summary) {
-		track.hasPositive, track.hasJumpFromZero, track.firstPositiveEndMs = true, track.hasLastGood, summary.lastMs
+		if track.hasPositive = true; track.hasLastGood {
+			track.requestOrigin(summary.lastMs)
+		}
 	}
 	if last := track.getLastIrregularStep(); last != nil && all.last.TimeMs > last.to.TimeMs &&
 		all.last.getLow() <= last.to.getHigh() {
@@ -105,9 +114,11 @@ func (b *windowBuilder) addCounterSamples(summary *Summary) {
 		track.restEndMs = all.last.TimeMs
 	}
 	change := explainRun(&all)
-	if step, found := findHiddenStep(&all); found && summary.hasRun() {
-		step.isAbrupt = step.isUncertain && summary.hasTwoLevels()
-		change = b.followExcursions(series, step, change)
+	if step, found := findHiddenStep(&all); summary.hasRun() {
+		step.isAbrupt = summary.hasTwoLevels()
+		if step.total = b.followLevel(series, step); found {
+			change = b.followExcursions(series, step, change)
+		}
 	}
 	if track.risenTo.IsResetAfter(all.last) {
 		track.risenTo = all.last
@@ -128,7 +139,8 @@ func (b *windowBuilder) addCounterSamples(summary *Summary) {
 func (b *windowBuilder) addCounterStep(series *seriesTotals, step counterStep, gapThresholdMs int64) {
 	fromMs, toMs := step.from.TimeMs, step.to.TimeMs
 	isAdjacent := toMs-fromMs <= gapThresholdMs
-	step.isAcrossGap = !isAdjacent
+	step.isAcrossGap, step.isAbrupt = !isAdjacent, true
+	step.total = b.followLevel(series, step)
 	change := b.followExcursions(series, step, explainStep(step.from, step.to, isAdjacent))
 	if !isAdjacent && b.grid.getEndMs(fromMs) < toMs {
 		size := max(step.to.getHigh()-step.from.getLow()+change.offset, 0)
@@ -161,7 +173,7 @@ func (b *windowBuilder) followExcursions(series *seriesTotals, step counterStep,
 		return change
 	}
 	last := track.getLastIrregularStep()
-	if step.total = step.from; last != nil && step.from.getLow() > last.to.getHigh() {
+	if last != nil && step.from.getLow() > last.to.getHigh() {
 		step.total = b.endIrregularSteps(series, step)
 		track.irregularSteps = track.irregularSteps[:0]
 	}
@@ -215,7 +227,7 @@ func (b *windowBuilder) endIrregularSteps(series *seriesTotals, next counterStep
 	if last.isUncertain || !next.to.IsResetAfter(next.from) || next.from.isJumpAfter(last.to) ||
 		track.risenTo.TimeMs-track.restEndMs > maxExcursionMs || !first.canPairWith(&next) ||
 		first.total.getLow() <= 0 || !next.from.isJumpAfter(first.total) {
-		return next.from
+		return next.total
 	}
 	// A rise across a gap before a reset is ordinary, unless this or a later step returns to first.total.
 	if !first.isAcrossGap || next.undoesStep(first) {
@@ -294,13 +306,14 @@ func (b *windowBuilder) finishCounter(series *seriesTotals) {
 		// No later sample shows that a jump was not to an error value.
 		b.addJumpsToBounds(series)
 	}
+	b.settleLastRise(series, false)
 	lastMs := track.lastGood.TimeMs
 	if endMs := b.grid.getEndMs(lastMs); track.hasLastGood && lastMs+track.intervalMs <= endMs &&
 		endMs <= track.lastMs+track.intervalMs {
 		b.addChange(series, lastMs, lastMs+1, unknown)
 	}
 	if track.hasGood && b.lacksBefore {
-		b.addChange(series, track.firstGoodMs, max(track.firstGoodMs+maxExcursionMs, track.firstPositiveEndMs), unknown)
+		b.addChange(series, track.firstGoodMs, max(track.firstGoodMs+maxExcursionMs, track.dependentEndMs), unknown)
 	}
 	if track.hasGood && b.lacksAfter {
 		b.addChange(series, lastMs-maxExcursionMs, lastMs+1, unknown)
@@ -333,12 +346,14 @@ func (r *Reader) addCounterNeighbours(
 		}
 		var remaining []int
 		for index, stream := range streams {
-			isSufficient, maxRangeMs := hasGoodSample, monthFileMs
-			if isBefore && builders[stream].needsFormerTotal {
-				isSufficient, maxRangeMs = hasPositiveSample, maxWindowRangeMs
+			minLevelCount, maxRangeMs := 1, monthFileMs
+			if isBefore && builders[stream].needsOrigin {
+				if minLevelCount, maxRangeMs = minOriginLevelCount, maxWindowRangeMs; rangeMs >= monthFileMs {
+					minLevelCount = 2
+				}
 			}
 			isLast := rangeMs == maxRangeMs || toMs > r.state.TimeMs
-			if !isLast && !slices.ContainsFunc(found[index], isSufficient) {
+			if !isLast && countLevels(found[index]) < minLevelCount {
 				remaining = append(remaining, stream)
 				continue
 			}
@@ -353,7 +368,7 @@ func (r *Reader) addCounterNeighbours(
 
 // listSummaries returns each stream's Summaries of the rollup windows of a range, on one side of edgeMs. It keeps only
 // those that are within maxExcursionMs of edgeMs, and the nearest other one with a good sample. Before edgeMs, it
-// also keeps the last with a positive one.
+// keeps those of appendOriginSummary instead.
 func (r *Reader) listSummaries(ctx context.Context, fromMs, toMs, edgeMs int64, isBefore bool) ([][]Summary, error) {
 	e, err := r.newExtent(ctx, fromMs, toMs, true)
 	if err != nil {
@@ -366,18 +381,16 @@ func (r *Reader) listSummaries(ctx context.Context, fromMs, toMs, edgeMs int64, 
 		case isBefore != (summary.firstMs < edgeMs):
 		case isNear || summary.goodCount > 0 && !slices.ContainsFunc(kept, hasGoodSample):
 			found[stream] = append(kept, *summary)
-		case isBefore && summary.goodCount > 0 && !hasPositiveSample(*summary) && hasPositiveSample(kept[0]):
-			found[stream] = append(kept[:1], *summary)
 		case isBefore && summary.goodCount > 0:
-			found[stream] = append(kept[:0], *summary)
+			found[stream] = appendOriginSummary(kept, summary)
 		}
 	})
 	return found, read.readRange(ctx, fromMs, toMs)
 }
 
-// hasJumpFromZero reports whether the counter has left 0, without a sample that shows what it had counted before.
-func (b *windowBuilder) hasJumpFromZero() bool {
-	return slices.ContainsFunc(b.series, func(series *seriesTotals) bool { return series.counter.hasJumpFromZero })
+// lacksOrigin reports whether an increase depends on how the counter has reached the first level that the read has.
+func (b *windowBuilder) lacksOrigin() bool {
+	return slices.ContainsFunc(b.series, func(series *seriesTotals) bool { return series.counter.needsOrigin })
 }
 
 func hasGoodSample(s Summary) bool { return s.goodCount > 0 }

@@ -46,9 +46,9 @@ func (r *Reader) ReadWindows(ctx context.Context, fromMs, toMs int64, grid calen
 		}
 	}
 	builders, err := e.buildWindows(ctx, windows, usesRollups, nil)
-	// A meter can report 0 for days, and then its total again. Looking that far back for every counter that rests at 0
-	// would cost more than repeating the rare read in which one leaves it.
-	if err == nil && slices.ContainsFunc(builders, func(b windowBuilder) bool { return b.hasJumpFromZero() }) {
+	// A meter can report 0 or an error value for days. Looking that far back for every counter that rests would cost
+	// more than repeating the reads in which one leaves its level at once.
+	if err == nil && slices.ContainsFunc(builders, func(b windowBuilder) bool { return b.lacksOrigin() }) {
 		windows.seriesCount = 0
 		builders, err = e.buildWindows(ctx, windows, usesRollups, builders)
 	}
@@ -72,7 +72,7 @@ func (e *extent) buildWindows(
 	builders := make([]windowBuilder, len(r.state.Streams))
 	for stream := range builders {
 		builders[stream] = e.newWindowBuilder(stream, windows)
-		builders[stream].needsFormerTotal = earlier != nil && earlier[stream].hasJumpFromZero()
+		builders[stream].needsOrigin = earlier != nil && earlier[stream].lacksOrigin()
 		builders[stream].addSummary(e.before[stream])
 	}
 	if err := r.addCounterNeighbours(ctx, builders, min(e.fromMs, windows.boundaries[0]), true); err != nil {

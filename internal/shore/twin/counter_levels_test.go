@@ -1,0 +1,87 @@
+package twin
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinsync.example/twinsync/internal/shore/twin/history"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// requireNoExcessIncrease reads the windows of a meter that counts 10 a minute together and each alone. None may claim
+// more than the meter has counted in all.
+func (f *fixture) requireNoExcessIncrease(readings []meterReading, length time.Duration) {
+	f.t.Helper()
+	for _, together := range f.readWindows("meter", startMs, readings[len(readings)-1].timeMs, length) {
+		alone := f.readWindows("meter", together.FromMs, together.FromMs+1, length)[0]
+		for _, window := range []history.Window{together, alone} {
+			if window.HasIncrease && window.Increase.Value-window.Increase.Bound > 10*float64(len(readings)) {
+				f.t.Fatalf("minute %d: increase %+v", (window.FromMs-startMs)/minuteMs, window.Increase)
+			}
+		}
+	}
+}
+
+func TestRisesBetweenLastingErrorValuesAreNoIncrease(t *testing.T) {
+	t.Parallel()
+	for name, errorValues := range map[string][]float64{
+		"two":                     {1 << 31, 4e9},
+		"three":                   {1 << 31, 3e9, 4e9},
+		"after a zero":            {0, 1 << 31, 4e9, 0},
+		"below the total":         {20_000, 32_767},
+		"below twice the total":   {math.MaxUint16 + 20_000},
+		"the same, before a zero": {math.MaxUint16 + 20_000, 0},
+	} {
+		for seed := range uint64(8) {
+			t.Run(fmt.Sprint(name, " seed=", seed), func(t *testing.T) {
+				t.Parallel()
+				random, readings := rand.New(rand.NewPCG(seed, 5)), listFaultyReadings(15*60, 0, -1, 0)
+				minute := 20 + random.IntN(20)
+				for _, value := range errorValues {
+					for range []int{2 + random.IntN(20), 90 + random.IntN(90)}[min(random.IntN(3), 1)] {
+						readings[minute].value = value
+						minute++
+					}
+				}
+				f := newSealingFixture(t, vfs.NewMem(), rollupOptions)
+				f.saveReadings(f.addMeter(newMeterChannel(time.Minute, 0.5*float64(seed%2))), readings, true)
+				for range 2 {
+					f.requireNoExcessIncrease(readings, history.RollupLength)
+					f.requireNoExcessIncrease(readings, time.Hour)
+					f.endSegments()
+					f.maintainFor(dayMs)
+				}
+			})
+		}
+	}
+}
+
+func TestCountersThatRestBetweenTheirStepsKeepExactIncreases(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		first, step   float64
+		periodMinutes int
+	}{
+		"events":                        {5, 1, 100},
+		"a meter that updates hourly":   {500_000, 600, 60},
+		"the same, four times an hour":  {500_000, 150, 15},
+		"a meter that has started at 0": {0, 150, 15},
+	} {
+		values := make([]float64, 12*60+1)
+		for minute := range values {
+			values[minute] = test.first + test.step*float64(minute/test.periodMinutes)
+		}
+		f := newFixture(t, Options{})
+		f.saveReadings(f.addMeter(newMeterChannel(time.Minute, 0)), listMinuteReadings(values...), false)
+		for hour := int64(1); hour < 12; hour++ {
+			windows := f.readWindows("meter", startMs+hour*hourMs, startMs+hour*hourMs+1, time.Hour)
+			expect.Equal(t, name, describeIncreases(windows),
+				[]string{fmt.Sprintf("%.1f±0.0", values[hour*60+60]-values[hour*60])})
+		}
+	}
+}
