@@ -17,16 +17,24 @@ A file becomes lost only when every twin of the topology has answered. A replace
 so a verdict without a twin that is down could delete the last copy. A twin with a deferred restore does not report the files that its
 backup directory has, or may have because it is not mounted.
 
-## Limit
+Replicas can have different names for one range of rollups. A twin therefore [asks for its own by name](../bugs/operations/backup-lost-rollup-file-ends-backups.md).
+This page listed that case as open after it had been fixed. Its reproduction, run again on real processes, ends with `/readyz` passing.
 
-Replicas can have different names for one range of rollups, for one round after late rows. If all of those are lost within that round, they never agree
-that one name is lost, and `/readyz` keeps failing. That has no test.
+## Late rows in the range of a lost file of rollups
 
-Late rows in the range of a lost file of rollups expire without statistics, unless the file is repaired within `retention`
-(`TestLateRowsInTheRangeOfALostFileHaveStatisticsAfterItsRepair`, an expected failure).
+The file cannot be written again, so those rows expired without statistics.
 
-| Attempt | Result |
+| Option | Result |
 | --- | --- |
-| Expire no readings while such rows wait | Built, in three lines. It fixes that test, and fails `TestLostFileOfRollupsCostsNoStatisticsOfOtherRanges`, because the site's files of frames stay. Without a backup of the file, all three disks would fill. |
-| Keep only those rows | Not built. Spans, partitions, models, holes and channel lists all expire by the one horizon. |
+| Expire no readings while such rows wait | Built, in three lines. It fails `TestLostFileOfRollupsCostsNoStatisticsOfOtherRanges`, because the site's files of frames stay. Without a backup of the file, all three disks would fill. |
 | Store their rollups beside the lost file | Not built. A summary cannot be divided, so those that overlap one of the repaired file would still be lost. |
+| Store their decoded samples | Not built. By calculation, ten minutes of backfill of 600 turbines take about 1 GB in Pebble. |
+| **Preserve their spans** | Chosen. |
+
+The last was first rejected because spans, partitions, models and holes all expire by one horizon, and `Apply` deletes the models. But each needs only one
+exception, outside `Apply`. A round copies the spans' index entries and the models to keys of their own, and expiry skips what those name. A preserved span then
+is an ordinary late one to every read, so the repaired file gets it by the existing merge.
+
+A wrong guess was that the spans with unsummarized rows suffice. Late rows on a live segment have none, and their live summaries are rebuilt from frames too.
+
+A file that never returns keeps the whole partition of each such span, about 300 MB for 600 turbines. A full disk releases them, like other unsealed rows.

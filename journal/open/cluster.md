@@ -50,16 +50,6 @@ the floor has passed, or its wall clock is corrected. A run with right wall cloc
 | A panic stops the site's replica, and so does a decoder that no stored frames rebuild (D36) | The replica cannot know what its peers make of the entry, and they may have acknowledged it. See `TestPanicInApplyStopsOnlyThatReplica` and [the remedy](../bugs/operations/panicked-site-blocks-backup-and-restore.md). |
 | Other TLS clients accept a revoked twin | No twin takes part in their connection to an impostor. Only certificates that expire would end that, and then a wrong clock would disconnect a site. `TestOnlyTheOwnClientReadsTheRevocationsBesideTheAuthority` shows the limit and the remedy, another host name. |
 
-## Late rows in the range of a lost file of rollups
-
-`TestLateRowsInTheRangeOfALostFileHaveStatisticsAfterItsRepair` stays. These fixes were compared by reading, and none was built.
-
-| Fix | Obstacle |
-| --- | --- |
-| Hold the horizon, as for other unsealed rows | The file may never return, and no command gives it up. All three disks would fill, and the twins exit between two rounds of sealing. |
-| Keep only the late spans | Their sealed partition, their holes and their models must stay too, and `Apply` deletes models by the horizon. |
-| Seal the late rows' statistics into a second file for the range | It would work. It needs a new kind of file in the manifest, in backups and in repairs, a capability, and reads that merge two files. |
-
 ## A steady shortage of CPU
 
 An independent, model-made test ran the steady shortage of [the oscillation's entry](../bugs/cluster/overload-level-oscillates.md) again, at idle priority on shared CPUs. `high` was blind for 2.7 and 16.1 s. On reserved CPUs, one run passed and one was blind once for 3.8 s, so that fix is incomplete.

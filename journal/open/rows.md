@@ -33,17 +33,6 @@ channel list, and neither explains this one. Nor did it recur in 80 simulated mi
 200 ms, or in five more runs of that checker. The checker does take a restarted device's first row for such a one if the device has stamped it,
 because it expects that row up to 64 ms earlier than history has it.
 
-A live sample that has expired between two retained late ones leaves no gap if those are at most 1.5 intervals apart
-(`TestLiveSampleThatHasExpiredBetweenCloseLateOnesIsInAGap`, an expected failure). Once its frame is deleted, an execution without that sample leaves
-the same frames, so a fix needs another record. None of these was built:
-
-| Record | Why not |
-| --- | --- |
-| The late rows' positions | The late rows are consecutive with and without the sample. |
-| A mark wherever an expired span overlaps a late one | Every backfill of widened rows does, and would get a gap between all samples. |
-| The counts of the rollups | They tell that a window has lost samples, and not where. The window at each end of an outage has. |
-| The time of each such sample | It is exact, but keeps a key per sample beyond its retention, and needs each sample's origin in the rebuild of rollups. |
-
 Fresh seeds still fail in about one of 300 runs: on the last code, one of the 369 runs of 100 seeds did.
 
 The gap code anchors the unknown end of an unclosed run at timestamps, and most of its cases follow from that.

@@ -17,5 +17,4 @@ can double across a gap, and then be reset. After such a jump, the bound grows o
 **Tests.** `TestTwoSimilarErrorValuesBeforeAZeroAreNoIncrease`. `TestSequencesOfZerosAndSimilarErrorValuesAddNoIncrease` restores the 60 seeds
 with the error value 2,147,483,647, of which seed 2 showed this bug.
 
-**Still open.** Seeds 7 and 19 are expected failures. Their jump lies over an hour before a window that is read alone, so the read sees only
-a counter that rests, rises by less than a doubling, and falls, as an idle one does before its reset. No fix was built: it needs a longer search before each such read.
+Seeds 7 and 19 showed [another bug](rise-between-lasting-error-values-counts.md).

@@ -1,0 +1,21 @@
+# A sample that had expired between two close late ones was in no gap
+
+**Found by.** A review of the gaps beyond retention. It was a known issue.
+
+**Symptom.** A live sample at 150 ms had expired, and late ones at 100 and 200 ms had not. History had no gap, and a window of 200 ms was complete.
+
+**Cause.** Beyond the horizon, only the distance of two samples decided, so no evidence read as completeness.
+
+**Fix.** A read compares the retained samples with the sealed summaries. One that has more is a hole, and so is a range whose rollups have expired or are unavailable.
+A summary's weight shows whether all of its samples were an interval apart, so the end of an outage on a regular channel gets no further gaps.
+
+| Option | Why not |
+| --- | --- |
+| The late rows' positions | They are consecutive with and without the sample. |
+| A mark wherever an expired span overlaps a late one | Every backfill of widened rows does. |
+| The time of each such sample | It keeps a key per sample beyond its retention. |
+| Keep the live span as long as the late one | The late rows can arrive after it has expired. |
+
+**Tests.** `TestLiveSampleThatHasExpiredBetweenCloseLateOnesIsInAGap`, `TestEveryExpiredSampleAmongRandomLateOnesIsInAGap`, `TestRegularLateRowsNextToExpiredOnesHaveNoGap`.
+
+**Cost.** Samples beyond the horizon are decoded twice. On an irregular channel, the 10 minutes at each end of an outage have a `beyond_retention` gap between all of their late samples.
