@@ -6,10 +6,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/shore/audit"
 	"twinsync.example/twinsync/internal/shore/cluster"
 )
 
@@ -30,6 +33,18 @@ func withTwinConfig(
 		return run(arguments, settings, credential)
 	}
 	return command
+}
+
+// withAuditedTwinConfig is withTwinConfig for a command that changes a stopped node, and is in its audit log.
+func withAuditedTwinConfig(
+	command *cobra.Command, run func(arguments []string, settings config.Twin, credential *pki.Credential) error,
+) *cobra.Command {
+	return withTwinConfig(command, func(arguments []string, settings config.Twin, credential *pki.Credential) error {
+		words := slices.Clone(arguments)
+		command.Flags().Visit(func(flag *pflag.Flag) { words = append(words, "--"+flag.Name+"="+flag.Value.String()) })
+		return audit.RunOfflineCommand(vfs.Default, settings.DataDirectory, credential.Node, command.Name(),
+			fmt.Sprintf("%q", words), func() error { return run(arguments, settings, credential) })
+	})
 }
 
 func newBackupCommand() *cobra.Command {
@@ -88,7 +103,9 @@ copy it. The other sites are unchanged.`,
 	defersHistory := command.Flags().Bool("defer-history", false,
 		"let the node copy sealed history from the directory while it serves; it must be able to read it")
 	command.MarkFlagsMutuallyExclusive("replace-site", "not-before")
-	return withTwinConfig(command, func(arguments []string, settings config.Twin, credential *pki.Credential) error {
+	return withAuditedTwinConfig(command, func(
+		arguments []string, settings config.Twin, credential *pki.Credential,
+	) error {
 		backup, closeBackup, err := openBackup(command,
 			cluster.BackupDirectory{Path: arguments[0], Before: *before, DefersFiles: *defersHistory})
 		if err != nil {
@@ -171,7 +188,9 @@ One lost replica needs no command: start its node with an empty data directory, 
 replace its machine in the topology.`,
 		Args: cobra.ExactArgs(1),
 	}
-	return withTwinConfig(command, func(arguments []string, settings config.Twin, credential *pki.Credential) error {
+	return withAuditedTwinConfig(command, func(
+		arguments []string, settings config.Twin, credential *pki.Credential,
+	) error {
 		if err := cluster.ForceRecovery(settings.DataDirectory, arguments[0]); err != nil {
 			return err
 		}

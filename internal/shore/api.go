@@ -72,6 +72,7 @@ func (n *Node) startAPI(settings config.Twin) error {
 		Credential:      n.credential,
 		OIDC:            settings.OIDC,
 		Audit:           n.audit,
+		SessionMonitor:  n.newSessionMonitor(),
 		CopyAuditLogs:   n.copyAuditLogs,
 		ToleratesStop:   n.toleratesStop,
 		Tokens:          n.selectValidTokens(settings.Tokens),

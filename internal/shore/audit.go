@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/shore/account"
 	"twinsync.example/twinsync/internal/shore/audit"
 )
 
@@ -28,6 +30,12 @@ func (n *Node) openAuditLog(fs vfs.FS) (err error) {
 		GetRetention: func() time.Duration { return n.inForce.Load().GetAuditRetention() },
 	})
 	return err
+}
+
+func (n *Node) newSessionMonitor() *account.Monitor {
+	return &account.Monitor{
+		Directory: filepath.Join(n.inForce.Load().DataDirectory, "sessions"), Log: n.audit, Logger: n.logger,
+	}
 }
 
 // listAuditCopies returns, for each other twin, the function that takes its events.
@@ -84,6 +92,9 @@ func (p *peerCopies) startCopies(copies map[string]func() error) {
 func (n *Node) maintainAuditLog(ctx context.Context) {
 	var copies peerCopies
 	defer copies.Wait()
+	if err := n.audit.ImportOfflineEvents(n.inForce.Load().DataDirectory); err != nil {
+		n.logger.Error("the audit log lacks the events of offline commands", "error", err)
+	}
 	for isRunning := true; isRunning; isRunning = clock.Sleep(ctx, auditCopyInterval) {
 		copies.startCopies(n.listAuditCopies(ctx))
 		if err := n.audit.DeleteExpired(); err != nil {

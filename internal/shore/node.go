@@ -135,6 +135,7 @@ func StartOnFS(settings config.Twin, fs vfs.FS, logger *slog.Logger) (*Node, err
 	n.workers.Go(func() { n.followGroups(ctx) })
 	n.workers.Go(func() { n.proposeConfigs(ctx) })
 	n.workers.Go(func() { n.maintainAuditLog(ctx) })
+	n.workers.Go(func() { n.api.MonitorSessions(ctx) })
 	n.workers.Go(func() { n.followRevisions(ctx) })
 	n.workers.Go(func() { n.confirmInstalledRevisions(ctx) })
 	n.workers.Go(func() { n.journalOwnRevision(ctx) })

@@ -99,9 +99,7 @@ func (n *Node) askPeer(
 func (n *Node) confirmAccounts(settings *config.Twin) {
 	if !settings.IsProvisional() {
 		n.api.SetRevision(settings.GetRevision().GetNumber())
-		n.api.RecordEndedSessions(account.Settings{
-			OIDC: settings.OIDC, Revision: settings.GetRevision(), RolloutTimes: n.getCatalogState().GetRolloutTimes(),
-		})
+		n.api.RecordEndedSessions(account.Settings{OIDC: settings.OIDC, Revision: settings.GetRevision()})
 	}
 }
 

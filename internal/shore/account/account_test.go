@@ -73,7 +73,8 @@ func TestFinishAcceptsOnlyTheIDTokenOfItsAttempt(t *testing.T) {
 		code := oidctest.SignIDToken(signer, "1", oidc.RS256, string(expect.Must(json.Marshal(claims))))
 		return provider.Finish(t.Context(), redirectURL, code, attempt.Verifier)
 	}
-	expect.Equal(t, "user", *expect.Must(finish(key, nil)), User{"1", "a@example.com", []string{"shift"}})
+	describeUser := func(user *User) string { return fmt.Sprintln(user.Subject, user.Name, user.Groups) }
+	expect.Equal(t, "user", describeUser(expect.Must(finish(key, nil))), "1 a@example.com [shift]\n")
 	for expected, changes := range map[string]map[string]any{
 		"another sign-in": {"nonce": "other"}, "audience": {"aud": "other"},
 		"different provider": {"iss": "https://other"},
@@ -94,14 +95,14 @@ func TestFinishAcceptsOnlyTheIDTokenOfItsAttempt(t *testing.T) {
 	_, err = provider.Finish(t.Context(), redirectURL, "overload", attempt.Verifier)
 	expect.Equal(t, "whether the provider is unavailable", errors.Is(err, ErrProviderUnavailable), true)
 	userInfo = `{"sub": "1", "email": "not-blocked@example.com", "groups": ["owners"]}`
-	expect.Equal(t, "user with groups from the user info", *expect.Must(finish(key, map[string]any{"groups": nil})),
-		User{"1", "a@example.com", []string{"owners"}})
+	expect.Equal(t, "user with groups from the user info",
+		describeUser(expect.Must(finish(key, map[string]any{"groups": nil}))), "1 a@example.com [owners]\n")
 }
 
 func TestSessionIsValidOnlyAsATwinOfTheDeploymentHasSignedIt(t *testing.T) {
 	issuer, log := pkitest.NewIssuer(t), audit.NewMemoryLog()
 	start := func(signer *pki.Credential) string {
-		bearer, _, err := NewSessions(newSettings(), signer, log).Start(&User{Name: "a", Groups: []string{"shift"}})
+		bearer, _, err := NewSessions(newSettings(), signer, log).Start(&User{Name: "a", Groups: []string{"shift"}}, 0)
 		expect.NoError(t, err)
 		return bearer
 	}
@@ -139,14 +140,16 @@ func TestSessionsEndOnATwinThatHasMissedTheBlock(t *testing.T) {
 	credential := pkitest.NewIssuer(t).Issue(pki.RoleTwin, "", "twin-1")
 	blockingLog, ownLog := audit.NewMemoryLog(), audit.NewMemoryLog()
 	sessions, user := NewSessions(newSettings(), credential, ownLog), &User{Name: "a", Groups: []string{"shift"}}
-	ended, _, err := sessions.Start(user)
+	ended, _, err := sessions.Start(user, 0)
 	// The other twin's clock is an hour ahead.
+	policy := newPolicy(newSettings())
+	policy.BlockedUsers = []string{"A"}
 	expect.NoError(t, err, blockingLog.Record(audit.Event{
-		Kind: audit.SignOut, Scope: formatUserScope("A"), Through: time.Now().Add(time.Hour),
+		Kind: audit.Result, Policy: &policy, Through: time.Now().Add(time.Hour),
 	}), ownLog.CopyFrom("twin-2", blockingLog.Answer))
 	_, err = sessions.Verify(ended)
 	expect.Contains(t, fmt.Sprint(err), "has ended")
-	later, _, err := sessions.Start(user)
+	later, _, err := sessions.Start(user, 0)
 	expect.NoError(t, err)
 	expect.Must(sessions.Verify(later))
 }

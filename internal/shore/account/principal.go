@@ -72,7 +72,8 @@ func (p *Principal) CheckExpiry() error {
 	if p.Expiry.IsZero() || time.Now().Before(p.Expiry) {
 		return nil
 	} else if p.Session != "" {
-		return fmt.Errorf("the session of %v ended at %s; sign in again", p, p.Expiry.UTC().Format(time.RFC3339))
+		return fmt.Errorf("the session of %v has ended at %s; sign in again", p,
+			p.Expiry.UTC().Format(time.RFC3339))
 	}
 	return fmt.Errorf("%v expired at %s", p, p.Expiry.UTC().Format(time.RFC3339))
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,9 @@ var ErrProviderUnavailable = errors.New("the identity provider is unavailable")
 type User struct {
 	Subject, Name string
 	Groups        []string
+	// token is the provider's answer. It can confirm the user until confirmableEnd, or always if that is zero.
+	token          *oauth2.Token
+	confirmableEnd time.Time
 }
 
 // Attempt is a sign-in that the browser continues at URL. It keeps the rest until the provider returns State.
@@ -47,6 +51,8 @@ type Provider struct {
 type discovery struct {
 	*oidc.Provider
 	client *http.Client
+	// hasOfflineAccess means that the provider supports the scope with which many issue a refresh token.
+	hasOfflineAccess bool
 }
 
 // NewProvider opens no connection.
@@ -66,14 +72,18 @@ func (p *Provider) discover(ctx context.Context) (_ *discovery, err error) {
 	if d.Provider, err = oidc.NewProvider(oidc.ClientContext(ctx, d.client), p.settings.Issuer); err != nil {
 		return nil, err
 	}
+	var metadata struct {
+		Scopes []string `json:"scopes_supported"`
+	}
+	if err := d.Claims(&metadata); err != nil {
+		return nil, err
+	}
+	d.hasOfflineAccess = slices.Contains(metadata.Scopes, oidc.ScopeOfflineAccess)
 	p.discovered.Store(d)
 	return d, nil
 }
 
-func (p *Provider) newClient(ctx context.Context, redirectURL string) (*discovery, *oauth2.Config, error) {
-	if parsed, err := url.Parse(redirectURL); err != nil || !config.IsSecureURL(parsed) {
-		return nil, nil, fmt.Errorf("redirect_url is %.200q; expected an https URL", redirectURL)
-	}
+func (p *Provider) newClient(ctx context.Context) (*discovery, *oauth2.Config, error) {
 	var secret []byte
 	d, err := p.discover(ctx)
 	if err == nil && p.settings.ClientSecretFile != "" {
@@ -84,12 +94,37 @@ func (p *Provider) newClient(ctx context.Context, redirectURL string) (*discover
 	}
 	client := &oauth2.Config{
 		ClientID: p.settings.ClientID, ClientSecret: strings.TrimSpace(string(secret)), Endpoint: d.Endpoint(),
-		RedirectURL: redirectURL, Scopes: append([]string{oidc.ScopeOpenID}, p.settings.Scopes...),
+		Scopes: append([]string{oidc.ScopeOpenID}, p.settings.Scopes...),
 	}
 	if client.ClientSecret == "" {
 		client.Endpoint.AuthStyle = oauth2.AuthStyleInParams
 	}
+	if d.hasOfflineAccess && !slices.Contains(client.Scopes, oidc.ScopeOfflineAccess) {
+		client.Scopes = append(client.Scopes, oidc.ScopeOfflineAccess)
+	}
 	return d, client, nil
+}
+
+func (p *Provider) newSignInClient(ctx context.Context, redirectURL string) (*discovery, *oauth2.Config, error) {
+	if parsed, err := url.Parse(redirectURL); err != nil || !config.IsSecureURL(parsed) {
+		return nil, nil, fmt.Errorf("redirect_url is %.200q; expected an https URL", redirectURL)
+	}
+	d, client, err := p.newClient(ctx)
+	if err == nil {
+		client.RedirectURL = redirectURL
+	}
+	return d, client, err
+}
+
+// findRefusal returns err if it is a token endpoint's verdict on the request, and not about its own state.
+func findRefusal(err error) *oauth2.RetrieveError {
+	refusal, isAnswer := errors.AsType[*oauth2.RetrieveError](err)
+	if !isAnswer || slices.Contains([]string{"", "server_error", "temporarily_unavailable"}, refusal.ErrorCode) ||
+		refusal.Response.StatusCode >= http.StatusInternalServerError ||
+		refusal.Response.StatusCode == http.StatusTooManyRequests {
+		return nil
+	}
+	return refusal
 }
 
 // getNonce binds an ID token to the browser that has verifier, even if the provider ignores PKCE.
@@ -98,7 +133,7 @@ func getNonce(verifier string) string { return config.HashSecret("nonce " + veri
 // Start begins a sign-in that returns to redirectURL. The provider asks for the login again, because operators share
 // their browsers.
 func (p *Provider) Start(ctx context.Context, redirectURL string) (*Attempt, error) {
-	_, client, err := p.newClient(ctx, redirectURL)
+	_, client, err := p.newSignInClient(ctx, redirectURL)
 	if err != nil {
 		return nil, err
 	}
@@ -110,53 +145,80 @@ func (p *Provider) Start(ctx context.Context, redirectURL string) (*Attempt, err
 
 // Finish exchanges the code with which the provider has answered the Attempt with verifier.
 func (p *Provider) Finish(ctx context.Context, redirectURL, code, verifier string) (*User, error) {
-	d, client, err := p.newClient(ctx, redirectURL)
+	ctx, cancel := context.WithTimeout(ctx, 2*providerTimeout)
+	defer cancel()
+	d, client, err := p.newSignInClient(ctx, redirectURL)
 	if err != nil {
 		return nil, err
 	}
 	ctx = oidc.ClientContext(ctx, d.client)
 	token, err := client.Exchange(ctx, code, oauth2.VerifierOption(verifier))
-	if refusal, isRefused := errors.AsType[*oauth2.RetrieveError](err); isRefused && refusal.ErrorCode != "" &&
-		refusal.Response.StatusCode < http.StatusInternalServerError {
+	if refusal := findRefusal(err); refusal != nil {
 		return nil, fmt.Errorf("the identity provider refuses the sign-in: %s %s", refusal.ErrorCode,
 			refusal.ErrorDescription)
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrProviderUnavailable, err)
 	}
-	encoded, _ := token.Extra("id_token").(string)
-	idToken, err := d.Verifier(&oidc.Config{ClientID: p.settings.ClientID}).Verify(ctx, encoded)
+	idToken, claims, err := p.verifyIDToken(ctx, d, token)
 	if err != nil {
 		return nil, err
 	} else if idToken.Nonce != getNonce(verifier) {
 		return nil, errors.New("the ID token belongs to another sign-in")
 	}
-	var claims map[string]any
-	if err := idToken.Claims(&claims); err != nil {
-		return nil, err
+	if claims[p.settings.NameClaim] == nil || claims[p.settings.GroupsClaim] == nil {
+		if err := d.addUserInfo(ctx, token, idToken.Subject, claims); err != nil {
+			return nil, err
+		}
+	}
+	user, err := p.readUser(idToken.Subject, claims)
+	if err == nil {
+		user.token, user.confirmableEnd = token, d.findConfirmableEnd(token)
+	}
+	return user, err
+}
+
+// verifyIDToken returns the ID token that has come with token, and its claims.
+func (p *Provider) verifyIDToken(
+	ctx context.Context, d *discovery, token *oauth2.Token,
+) (idToken *oidc.IDToken, claims map[string]any, err error) {
+	encoded, _ := token.Extra("id_token").(string)
+	idToken, err = d.Verifier(&oidc.Config{ClientID: p.settings.ClientID}).Verify(ctx, encoded)
+	// Only its text tells that go-oidc has not got the provider's keys.
+	if err != nil && strings.HasPrefix(err.Error(), "failed to verify signature: fetching keys") {
+		return nil, nil, fmt.Errorf("%w: %w", ErrProviderUnavailable, err)
+	} else if err != nil {
+		return nil, nil, err
+	} else if err := idToken.Claims(&claims); err != nil {
+		return nil, nil, err
 	}
 	// OpenID Connect Core 1.0, 3.1.3.7: a token for several audiences names the client that it was issued to.
 	if party := claims["azp"]; party != p.settings.ClientID && (party != nil || len(idToken.Audience) > 1) {
-		return nil, fmt.Errorf(`the ID token has the audiences %.200q and the claim "azp" %.200v; expected azp %q`,
+		return nil, nil, fmt.Errorf(`the ID token has the audiences %.200q and the claim "azp" %.200v; expected azp %q`,
 			idToken.Audience, party, p.settings.ClientID)
 	}
-	// The code flow lets a provider state these claims in either place. Those of the ID token take precedence.
-	if (claims[p.settings.NameClaim] == nil || claims[p.settings.GroupsClaim] == nil) && d.UserInfoEndpoint() != "" {
-		var infoClaims map[string]any
-		info, err := d.UserInfo(ctx, oauth2.StaticTokenSource(token))
-		if err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrProviderUnavailable, err)
-		} else if info.Subject != idToken.Subject {
-			return nil, errors.New("the user info has another subject than the ID token")
-		} else if err := info.Claims(&infoClaims); err != nil {
-			return nil, err
-		}
-		for name, value := range infoClaims {
-			if claims[name] == nil {
-				claims[name] = value
-			}
+	return idToken, claims, nil
+}
+
+// addUserInfo adds to claims those that it lacks. The code flow lets a provider state them in either place.
+func (d *discovery) addUserInfo(ctx context.Context, token *oauth2.Token, subject string, claims map[string]any) error {
+	if d.UserInfoEndpoint() == "" {
+		return nil
+	}
+	var infoClaims map[string]any
+	info, err := d.UserInfo(ctx, oauth2.StaticTokenSource(token))
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrProviderUnavailable, err)
+	} else if info.Subject != subject {
+		return errors.New("the user info has another subject than the ID token")
+	} else if err := info.Claims(&infoClaims); err != nil {
+		return err
+	}
+	for name, value := range infoClaims {
+		if claims[name] == nil {
+			claims[name] = value
 		}
 	}
-	return p.readUser(idToken.Subject, claims)
+	return nil
 }
 
 func (p *Provider) readUser(subject string, claims map[string]any) (*User, error) {

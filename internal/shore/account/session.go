@@ -34,9 +34,11 @@ type session struct {
 	Groups   []string  `json:"groups"`
 	Start    time.Time `json:"start"`
 	End      time.Time `json:"end"`
-	// Issued is later than the end of each of the session's scopes that its signer knew, whatever the twins' clocks.
+	// Issued is later than the Through of each policy that its signer knew, whatever the twins' clocks.
 	// Release 0.5.0 does not set it.
 	Issued time.Time `json:"issued,omitzero"`
+	// Revision is the result of chooseRevision.
+	Revision uint64 `json:"revision,omitempty"`
 
 	signer pki.Peer
 }
@@ -60,19 +62,29 @@ func getProviderHash(settings *config.OIDC) string {
 	return config.HashSecret(settings.Issuer + "\x00" + settings.ClientID)[:16]
 }
 
-// Start returns the bearer token of a new session for user. With an error, the principal has only a name.
-func (s *Sessions) Start(user *User) (bearer string, _ *Principal, _ error) {
+// selectListedGroups returns those of the user's groups that settings lists.
+func selectListedGroups(settings *config.OIDC, user *User) (names []string) {
+	for _, group := range settings.Groups {
+		if slices.Contains(user.Groups, group.Name) && !slices.Contains(names, group.Name) {
+			names = append(names, group.Name)
+		}
+	}
+	return names
+}
+
+// Start returns the bearer token of a new session for user. revision is the number of that in force, or 0. With an
+// error, the principal has only a name.
+func (s *Sessions) Start(user *User, revision uint64) (bearer string, _ *Principal, _ error) {
 	now := time.Now().UTC().Truncate(time.Second)
 	started := &session{
 		ID: rand.Text(), Provider: getProviderHash(s.settings), User: user.Name, Start: now,
-		End: now.Add(s.settings.SessionLifetime),
+		End: now.Add(s.settings.SessionLifetime), Groups: selectListedGroups(s.settings, user),
+		Revision: s.chooseRevision(revision),
 	}
-	for _, group := range s.settings.Groups {
-		if slices.Contains(user.Groups, group.Name) && !slices.Contains(started.Groups, group.Name) {
-			started.Groups = append(started.Groups, group.Name)
-		}
+	if end := user.confirmableEnd; !end.IsZero() && end.Before(started.End) {
+		started.End = end.UTC().Truncate(time.Second)
 	}
-	started.Issued = s.chooseIssueTime(started)
+	started.Issued = getTimeAfterPolicies(s.signOuts)
 	principal, err := s.authorize(started)
 	if err != nil {
 		return "", principal, err
@@ -85,17 +97,17 @@ func (s *Sessions) Start(user *User) (bearer string, _ *Principal, _ error) {
 // authorize applies the present settings, so that a rollout changes open sessions too.
 func (s *Sessions) authorize(open *session) (*Principal, error) {
 	p := &Principal{Name: "user/" + open.User, Session: open.ID, Expiry: open.End}
-	if end := open.Start.Add(s.settings.SessionLifetime); end.Before(p.Expiry) {
+	remainingGroups, lifetime := s.applyLaterPolicies(open)
+	if end := open.Start.Add(lifetime); end.Before(p.Expiry) {
 		p.Expiry = end
 	}
-	if slices.ContainsFunc(s.settings.BlockedUsers,
-		func(name string) bool { return strings.EqualFold(name, open.User) }) {
+	if isBlocked(s.settings.BlockedUsers, open.User) {
 		return p, fmt.Errorf("%v is in oidc.blocked_users", p)
 	}
 	hasListedGroup := false
 	for _, group := range s.settings.Groups {
 		if slices.Contains(open.Groups, group.Name) {
-			if hasListedGroup = true; !s.hasEnded(open, formatGroupScope(group.Name)) {
+			if hasListedGroup = true; slices.Contains(remainingGroups, group.Name) {
 				p.Grants = append(p.Grants, Grant{group.Role, group.Sites})
 			}
 		}
@@ -103,8 +115,7 @@ func (s *Sessions) authorize(open *session) (*Principal, error) {
 	if !hasListedGroup {
 		return p, fmt.Errorf("the claim %q of %v has no group that oidc.groups lists", s.settings.GroupsClaim, p)
 	}
-	if len(p.Grants) == 0 || s.hasEnded(open, formatUserScope(open.User)) ||
-		s.hasEnded(open, formatProviderScope(open.Provider)) {
+	if len(p.Grants) == 0 {
 		return p, newEndedError(p)
 	}
 	return p, nil

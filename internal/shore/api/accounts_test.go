@@ -36,7 +36,7 @@ func newAccountFleet(t *testing.T) (*apitest.Cluster, *config.OIDC, func(groups 
 	c.AddDevice("holm", "wtg1")
 	return c, settings, func(groups ...string) string {
 		bearer, _, err := account.NewSessions(settings, credential, audit.NewMemoryLog()).
-			Start(&account.User{Name: "a", Groups: groups})
+			Start(&account.User{Name: "a", Groups: groups}, 0)
 		expect.NoError(t, err)
 		return bearer
 	}

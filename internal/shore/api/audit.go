@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -34,7 +35,13 @@ func (c *caller) newAuditEvent(kind audit.Kind) audit.Event {
 
 // recordEvent returns the error with which a request fails if event is not on disk.
 func (s *Server) recordEvent(event audit.Event) error {
-	if err := s.audit.Record(event); err != nil {
+	record := s.audit.Record
+	if event.Kind == audit.Change || event.Kind == audit.Result {
+		record = s.audit.RecordChange
+	}
+	if err := record(event); errors.Is(err, audit.ErrRateLimit) {
+		return connect.NewError(connect.CodeResourceExhausted, err)
+	} else if err != nil {
 		s.logger.Error("an audit event is lost", "kind", event.Kind, "actor", event.Actor, "error", err)
 		return connect.NewError(connect.CodeUnavailable, err)
 	}
@@ -68,7 +75,12 @@ type change struct {
 func (c *caller) recordChange(site, requestID, details string) (*change, error) {
 	event := c.newAuditEvent(audit.Change)
 	event.Site, event.RequestID, event.Details = site, requestID, details
-	return &change{c, event}, c.server.recordEvent(event)
+	if err := c.server.recordEvent(event); connect.CodeOf(err) == connect.CodeResourceExhausted {
+		return nil, c.recordRefusal(err)
+	} else if err != nil {
+		return nil, err
+	}
+	return &change{c, event}, nil
 }
 
 // recordResult does nothing for a nil change.
@@ -76,10 +88,7 @@ func (c *change) recordResult(err error) {
 	if c == nil {
 		return
 	}
-	if c.event.Kind, c.event.Details = audit.Result, "applied"; err != nil {
-		c.event.Details, c.event.Error = "", err.Error()
-	}
-	_ = c.caller.server.recordEvent(c.event) // The caller must learn the outcome of the change itself.
+	_ = c.caller.server.recordEvent(c.event.NewResult(err)) // The caller must learn the outcome of the change itself.
 }
 
 func describeRequest(request any) string {

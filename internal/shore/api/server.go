@@ -63,6 +63,8 @@ type Options struct {
 	Tokens  []config.Token
 	// OIDC is optional, and needs Credential.
 	OIDC *config.OIDC
+	// SessionMonitor is needed by MonitorSessions. Without it, the provider is asked only at a sign-in.
+	SessionMonitor *account.Monitor
 	// Audit defaults to a log in memory. CopyAuditLogs, if set, completes it, and says why events can still be missing.
 	Audit         *audit.Log
 	CopyAuditLogs func(context.Context) []string
@@ -92,15 +94,16 @@ type Options struct {
 
 // Server is the API of one node. It implements http.Handler.
 type Server struct {
-	backend       Backend
-	toleratesStop func() bool
-	awaitsTokens  func(hash string) bool
-	mayBeOutdated func(tokenHash string) bool
-	credential    *pki.Credential
-	audit         *audit.Log
-	copyAuditLogs func(context.Context) []string
-	logger        *slog.Logger
-	accounts      atomic.Pointer[accounts]
+	backend        Backend
+	toleratesStop  func() bool
+	awaitsTokens   func(hash string) bool
+	mayBeOutdated  func(tokenHash string) bool
+	credential     *pki.Credential
+	audit          *audit.Log
+	copyAuditLogs  func(context.Context) []string
+	logger         *slog.Logger
+	accounts       atomic.Pointer[accounts]
+	sessionMonitor *account.Monitor
 	// revision is that of the last SetRevision.
 	revision atomic.Uint64
 	// recordedSettings are those of the last RecordEndedSessions.
@@ -135,6 +138,7 @@ func New(options Options) *Server {
 		mayBeOutdated:  options.MayBeOutdated,
 		credential:     options.Credential,
 		audit:          cmp.Or(options.Audit, audit.NewMemoryLog()),
+		sessionMonitor: options.SessionMonitor,
 		copyAuditLogs:  options.CopyAuditLogs,
 		logger:         cmp.Or(options.Logger, slog.Default()),
 		mux:            http.NewServeMux(),

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/shore/account"
 	"twinsync.example/twinsync/internal/shore/api/apierror"
 	"twinsync.example/twinsync/internal/shore/audit"
@@ -82,10 +83,15 @@ func (s signInService) FinishSignIn(
 	var bearer string
 	user, err := current.provider.Finish(ctx, request.RedirectUrl, request.Code, request.Verifier)
 	if err == nil {
-		bearer, c.principal, err = current.sessions.Start(user)
+		bearer, c.principal, err = current.sessions.Start(user, s.server.revision.Load())
 	}
 	if err != nil {
 		return nil, c.recordRefusal(convertSignInError(err, connect.CodeUnauthenticated))
+	}
+	if monitor := s.server.sessionMonitor; monitor != nil {
+		if err := monitor.AddSession(current.provider, user, c.principal); err != nil {
+			return nil, apierror.New(connect.CodeUnavailable, "store the session: %w", err)
+		}
 	}
 	event := c.newAuditEvent(audit.SignIn)
 	event.Details = fmt.Sprintf("subject %q, roles %v", user.Subject, c.principal.Grants)
@@ -93,6 +99,13 @@ func (s signInService) FinishSignIn(
 		return nil, err
 	}
 	return &apiv1.FinishSignInResponse{Token: bearer}, nil
+}
+
+// MonitorSessions ends the sessions of users whom the identity provider no longer accepts, until ctx ends.
+func (s *Server) MonitorSessions(ctx context.Context) {
+	for isRunning := true; isRunning; isRunning = clock.Sleep(ctx, account.ConfirmationInterval) {
+		s.sessionMonitor.ConfirmSessions(ctx, s.accounts.Load().provider)
+	}
 }
 
 // SignOut implements TwinService.

@@ -48,9 +48,24 @@ type Event struct {
 	Error     string `json:"error,omitempty"`
 	// OmittedCount is the number of refusals before this one that exceeded the rate limit.
 	OmittedCount uint64 `json:"omitted_count,omitempty"`
-	// A SignOut event without a Session ends what Scope names, in the sessions that were issued up to Through.
-	Scope   string    `json:"scope,omitempty"`
-	Through time.Time `json:"through,omitzero"`
+	// Policy applies to the sessions from before Revision, or if either has none, to those issued up to Through.
+	Policy   *SessionPolicy `json:"policy,omitempty"`
+	Revision uint64         `json:"revision,omitempty"`
+	Through  time.Time      `json:"through,omitzero"`
+}
+
+// listTexts returns the fields whose length a request can choose.
+func (e *Event) listTexts() []*string {
+	return []*string{&e.Details, &e.Error, &e.RequestID, &e.Method}
+}
+
+// NewResult returns the Result of e, a Change that has ended with err.
+func (e *Event) NewResult(err error) Event {
+	result := *e
+	if result.Kind, result.Details = Result, "applied"; err != nil {
+		result.Details, result.Error = "", err.Error()
+	}
+	return result
 }
 
 const (
@@ -81,6 +96,7 @@ type Options struct {
 type Log struct {
 	options  Options
 	refusals refusalLimiter
+	changes  changeLimiter
 	signOuts
 
 	// mutex guards the rest, and each write.
@@ -194,13 +210,13 @@ func (l *Log) appendLines(name string, lines []byte) error {
 
 // Record sets event's Time and Twin, and returns once it is on this twin's disk.
 func (l *Log) Record(event Event) error {
-	for _, text := range []*string{&event.Details, &event.Error, &event.RequestID, &event.Method} {
+	for _, text := range event.listTexts() {
 		if len(*text) > maxTextLength {
 			*text = fmt.Sprintf("%s... (%d bytes in all)", (*text)[:maxTextLength], len(*text))
 		}
 	}
 	category := generalCategory
-	if event.Kind == SignOut {
+	if event.Kind == SignOut || event.Policy != nil {
 		category = signOutCategory
 	}
 	l.mutex.Lock()

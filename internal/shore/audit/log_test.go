@@ -1,7 +1,9 @@
 package audit
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -120,4 +122,39 @@ func TestFloodOfRefusalsIsCountedAndHidesNoOtherSource(t *testing.T) {
 		expect.Equal(t, "lines and refusals", []uint64{lineCount, refusalCount}, []uint64{refusalBurst + 2, 1002})
 		expect.Equal(t, "actors", listActors(t, l), "a")
 	})
+}
+
+func TestChangesBeyondAnActorsLimitAreRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, count := openLog(vfs.NewMem()), 0
+		change := Event{Kind: Change, Actor: "a", Details: strings.Repeat("x", 1<<20)}
+		for l.RecordChange(change) == nil {
+			count++
+		}
+		expect.Equal(t, "recorded change count", count, changeBurstBytes/(maxTextLength+eventOverheadBytes))
+		expect.Equal(t, "the limit is the cause", errors.Is(l.RecordChange(change), ErrRateLimit), true)
+		expect.NoError(t, l.RecordChange(change.NewResult(nil)), l.RecordChange(Event{Kind: Change, Actor: "b"}))
+		time.Sleep(10 * time.Second)
+		expect.NoError(t, l.RecordChange(change))
+	})
+}
+
+func TestOfflineCommandIsInTheLogOnceTheTwinHasStarted(t *testing.T) {
+	disk, failure := vfs.NewMem(), errors.New("no backup")
+	for _, expected := range []error{failure, nil} {
+		err := RunOfflineCommand(disk, "data", "twin-1", "restore", "backups", func() error { return expected })
+		expect.Equal(t, "the command's error", errors.Is(err, expected), true)
+	}
+	expect.Equal(t, "directories", expect.Must(disk.List("data")), []string{offlineDirectoryName})
+	l, events := openLog(disk), []string{}
+	expect.NoError(t, l.ImportOfflineEvents("data"), l.ImportOfflineEvents("data"))
+	expect.Must(l.Read(time.Time{}, time.Now().Add(time.Hour), func(event *Event) error {
+		events = append(events, fmt.Sprint(event.Kind, " ", event.Method, " ", event.Details, event.Error))
+		return nil
+	}))
+	slices.Sort(events)
+	expect.Equal(t, "events", events, []string{
+		"change restore backups", "change restore backups", "result restore applied", "result restore no backup",
+	})
+	expect.Equal(t, "directory count", len(expect.Must(disk.List("data"))), 0)
 }

@@ -47,19 +47,6 @@ func (v TwinView) IsAheadOfCatalog() bool { return v.InUse.GetNumber() > v.Catal
 // through another twin, which the journal then says.
 func (v TwinView) NewOwnUpload() *Upload { return NewUpload(v.InUse, deliveredByDirectory, true) }
 
-// GetRolloutTimes returns when each revision in the journal was published, by its number. One from a twin's directory
-// was in force before its upload, and has the time of its `apply`.
-func (s *State) GetRolloutTimes() map[uint64]time.Time {
-	times := map[uint64]time.Time{}
-	for _, entry := range s.Journal {
-		times[entry.Number] = time.UnixMilli(entry.TimeMs)
-		if entry.DeliveredBy == deliveredByDirectory {
-			times[entry.Number] = time.UnixMilli(int64(entry.Number))
-		}
-	}
-	return times
-}
-
 // Source is where a twin gets its next revision.
 type Source uint8
 

@@ -1,0 +1,187 @@
+package account
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/rsa"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/coreos/go-oidc/v3/oidc/oidctest"
+
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/ops/pki/pkitest"
+	"twinsync.example/twinsync/internal/shore/audit"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// mockProvider has one user, takes the code for the nonce, and rotates its refresh tokens. It accepts the client's
+// secret only in the header.
+type mockProvider struct {
+	settings *config.OIDC
+	key      *rsa.PrivateKey
+
+	mutex                       sync.Mutex
+	hasRefreshTokens, isBlocked bool
+	groups                      []string
+	refreshToken                string
+	// failingPath gets the status 503, or with onHang no answer.
+	failingPath string
+	onHang      func()
+}
+
+var getMockKey = sync.OnceValue(func() *rsa.PrivateKey { return expect.Must(rsa.GenerateKey(rand.Reader, 2048)) })
+
+func newMockProvider(t *testing.T, hasRefreshTokens bool) *mockProvider {
+	m := &mockProvider{
+		settings: newSettings(), key: getMockKey(), hasRefreshTokens: hasRefreshTokens,
+		groups: []string{"shift", "owners", "other"},
+	}
+	server := httptest.NewServer(m)
+	t.Cleanup(server.Close)
+	m.settings.Issuer, m.settings.SessionLifetime = server.URL, 14*time.Hour
+	m.settings.ClientSecretFile = filepath.Join(t.TempDir(), "secret")
+	expect.NoError(t, os.WriteFile(m.settings.ClientSecretFile, []byte("secret"), 0o600))
+	return m
+}
+
+func (m *mockProvider) update(change func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	change()
+}
+
+func (m *mockProvider) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	w.Header().Set("Content-Type", "application/json")
+	refuse := func(status int, code string) {
+		w.WriteHeader(status)
+		fmt.Fprintf(w, `{"error": %q}`, code)
+	}
+	_, secret, _ := r.BasicAuth()
+	switch isRefresh := r.FormValue("grant_type") == "refresh_token"; {
+	case r.URL.Path == m.failingPath && m.onHang != nil:
+		m.onHang()
+		panic(http.ErrAbortHandler)
+	case r.URL.Path == m.failingPath:
+		refuse(http.StatusServiceUnavailable, "invalid_grant")
+	case r.URL.Path == "/.well-known/openid-configuration":
+		fmt.Fprintf(w, `{"issuer": %q, "authorization_endpoint": "%[1]s/auth", "token_endpoint": "%[1]s/token",
+			"userinfo_endpoint": "%[1]s/userinfo", "jwks_uri": "%[1]s/keys",
+			"scopes_supported": ["openid", "offline_access"]}`, "http://"+r.Host)
+	case r.URL.Path == "/keys":
+		keys := []oidctest.PublicKey{{PublicKey: m.key.Public(), KeyID: "1", Algorithm: oidc.RS256}}
+		(&oidctest.Server{PublicKeys: keys}).ServeHTTP(w, r)
+	case r.URL.Path == "/userinfo" && m.isBlocked:
+		refuse(http.StatusUnauthorized, "invalid_token")
+	case r.URL.Path == "/userinfo":
+		fmt.Fprintf(w, `{"sub": "1", "groups": %s}`, expect.Must(json.Marshal(m.groups)))
+	case secret != "secret":
+		refuse(http.StatusUnauthorized, "invalid_client")
+	case m.isBlocked || isRefresh && r.FormValue("refresh_token") != m.refreshToken:
+		refuse(http.StatusBadRequest, "invalid_grant")
+	default:
+		m.writeTokens(w, r)
+	}
+}
+
+func (m *mockProvider) writeTokens(w http.ResponseWriter, r *http.Request) {
+	if m.hasRefreshTokens {
+		m.refreshToken = rand.Text()
+	}
+	claims := fmt.Sprintf(`{"iss": %q, "aud": "twinsync", "sub": "1", "exp": %d, "email": "a", "nonce": %q}`,
+		"http://"+r.Host, time.Now().Add(time.Hour).Unix(), r.FormValue("code"))
+	fmt.Fprintf(w, `{"access_token": "a", "token_type": "bearer", "expires_in": 300, "refresh_token": %q,
+		"id_token": %q}`, m.refreshToken, oidctest.SignIDToken(m.key, "1", oidc.RS256, claims))
+}
+
+func signIn(ctx context.Context, provider *Provider) (*User, error) {
+	const redirectURL = "https://shore1:7401/"
+	attempt, err := provider.Start(ctx, redirectURL)
+	if err != nil {
+		return nil, err
+	}
+	query := expect.Must(url.Parse(attempt.URL)).Query()
+	if query.Get("scope") != "openid offline_access" {
+		return nil, fmt.Errorf("the scope is %q", query.Get("scope"))
+	}
+	return provider.Finish(ctx, redirectURL, query.Get("nonce"), attempt.Verifier)
+}
+
+// startMonitoredSession returns a function that has the session confirmed by a restarted twin, and verifies it.
+func startMonitoredSession(t *testing.T, m *mockProvider) (_ *Principal, confirm func() error, directory string) {
+	provider, log := NewProvider(m.settings), audit.NewMemoryLog()
+	sessions := NewSessions(m.settings, pkitest.NewIssuer(t).Issue(pki.RoleTwin, "", "twin-1"), log)
+	monitor := Monitor{Directory: t.TempDir(), Log: log, Logger: slog.New(slog.DiscardHandler)}
+	user := expect.Must(signIn(t.Context(), provider))
+	bearer, principal, err := sessions.Start(user, 0)
+	expect.NoError(t, err, monitor.AddSession(provider, user, principal))
+	return principal, func() error {
+		monitor.ConfirmSessions(t.Context(), NewProvider(m.settings))
+		_, err := sessions.Verify(bearer)
+		return err
+	}, monitor.Directory
+}
+
+func TestSessionEndsOnceTheProviderHasDisabledItsUser(t *testing.T) {
+	for hasRefreshTokens, lifetime := range map[bool]time.Duration{true: 14 * time.Hour, false: time.Hour} {
+		m := newMockProvider(t, hasRefreshTokens)
+		principal, confirm, directory := startMonitoredSession(t, m)
+		expect.Equal(t, "lifetime", time.Until(principal.Expiry).Round(time.Hour), lifetime)
+		expect.NoError(t, confirm(), confirm())
+		for _, path := range []string{"/.well-known/openid-configuration", "/token", "/keys", "/userinfo", ""} {
+			m.update(func() { m.failingPath = path })
+			expect.NoError(t, confirm())
+		}
+		m.update(func() { m.isBlocked = true })
+		expect.Contains(t, fmt.Sprint(confirm()), "has ended")
+		expect.Equal(t, "file count", len(expect.Must(os.ReadDir(directory))), 0)
+	}
+}
+
+func TestSessionOutlastsAWrongSecretOfTheClient(t *testing.T) {
+	m := newMockProvider(t, true)
+	_, confirm, _ := startMonitoredSession(t, m)
+	expect.NoError(t, os.WriteFile(m.settings.ClientSecretFile, []byte("outdated"), 0o600), confirm())
+}
+
+func TestSessionEndsOnceItsUserHasLeftAListedGroup(t *testing.T) {
+	m := newMockProvider(t, true)
+	_, confirm, _ := startMonitoredSession(t, m)
+	m.update(func() { m.groups = []string{"shift", "owners"} })
+	expect.NoError(t, confirm())
+	m.update(func() { m.groups = []string{"shift"} })
+	expect.Contains(t, fmt.Sprint(confirm()), "has ended")
+}
+
+func TestFailureOfEachEndpointIsReportedAsTheProviders(t *testing.T) {
+	for _, path := range []string{"/.well-known/openid-configuration", "/token", "/keys", "/userinfo"} {
+		for _, isHanging := range []bool{false, true} {
+			m := newMockProvider(t, true)
+			ctx, cancel := context.WithCancel(t.Context())
+			m.update(func() {
+				// The cancellation stands for the timeout.
+				if m.failingPath = path; isHanging {
+					m.onHang = cancel
+				}
+			})
+			_, err := signIn(ctx, NewProvider(m.settings))
+			cancel()
+			expect.Equal(t, fmt.Sprintf("%s gives %v, which is the provider's", path, err),
+				errors.Is(err, ErrProviderUnavailable), true)
+		}
+	}
+}
