@@ -28,3 +28,23 @@ same way, and need no mechanism of their own. The price is 2 s in which an event
 
 A change is recorded before it is proposed, and its result afterwards. One record afterwards would miss the change during which
 the twin crashed.
+
+An actor's changes have a rate limit, beyond which they are refused. Leaving them out, like refusals, would let a flood hide a change, and a limit on the log's size would let
+it erase one. `restore` cannot write to the twin's log, whose directory shows that the twin has run on its data, so it has a log of its own that the twin imports.
+
+## Users whom the provider has disabled
+
+| Option | Why not |
+| --- | --- |
+| Short sessions, which the browser renews | They end while the provider is down, and need a hidden frame with third-party cookies. |
+| Back-channel logout | The provider must reach the twins, and few send it when a user is disabled. |
+| The refresh token inside the session | The twins share no secret with which to hide it, and a rotating one needs a single user. |
+| **The signer uses the refresh token every 2 minutes** | Chosen. Its verdict is a sign-out, which the log already spreads. |
+
+OpenID Connect Core 1.0, 11, wants `prompt=consent` with `offline_access`, unless the provider has another ground. It is not sent, because operators would have to consent at each shift.
+A provider that then issues no refresh token cannot be asked for longer than its access token lasts, and so the session lasts no longer, but at least an hour.
+
+## Sessions that stay ended
+
+The first design recorded the time through which a user's, a group's or a provider's sessions had ended. Five bugs followed, because a twin does not know when a revision from its directory
+came into force, nor what the one before it was. The log now has each revision's policy, and a session has its revision's number. That needs no clock and no predecessor.

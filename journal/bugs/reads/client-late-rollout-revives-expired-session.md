@@ -11,3 +11,5 @@ enough. That also dates the end of a block.
 **Test.** `TestLongerLifetimeRevivesNoSessionThatEndedBeforeItsRollout`. The reproduction then gave 401 on all three twins.
 
 **Cost.** None. A revision that comes with a twin's directory keeps the time of its `apply`, because the catalog can get it days after it applied.
+
+This fix and its test were [replaced](clients-installed-revision-revives-session.md).

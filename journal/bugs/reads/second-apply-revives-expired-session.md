@@ -10,3 +10,5 @@
 **Test.** `TestLongerLifetimeRevivesNoSessionThatEndedBeforeItsRollout`, with unpublished ancestors.
 
 **Cost.** None.
+
+This fix and its test were [replaced](clients-installed-revision-revives-session.md).

@@ -1,0 +1,14 @@
+# A user whom the provider had disabled stayed signed in
+
+**Found by.** An independent, model-made review of the promises. It was a known issue.
+
+**Symptom.** The session lasted its 14 hours.
+
+**Cause.** The provider was asked only at the sign-in.
+
+**Fix.** The signer [asks it every 2 minutes](../../decisions/accounts.md#users-whom-the-provider-has-disabled), also about the user's groups.
+
+**Tests.** `TestSessionEndsOnceTheProviderHasDisabledItsUser`, `TestSessionEndsOnceItsUserHasLeftAListedGroup`, `TestSessionOutlastsAWrongSecretOfTheClient`. Real twins also ran against
+oidc-provider, with and without rotating refresh tokens. No commercial provider was tried.
+
+**Cost.** A twin stores refresh tokens. Without them, a session lasts about an hour. If the answer to a rotation is lost, the user must sign in again. A session whose signer is down is not checked.
