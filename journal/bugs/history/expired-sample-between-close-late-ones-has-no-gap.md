@@ -1,6 +1,6 @@
 # A sample that had expired between two close late ones was in no gap
 
-**Found by.** A review of the gaps beyond retention. It was a known issue.
+**Found by.** A model-made test, which stood in the README as an expected failure.
 
 **Symptom.** A live sample at 150 ms had expired, and late ones at 100 and 200 ms had not. History had no gap, and a window of 200 ms was complete.
 

@@ -1,6 +1,6 @@
 # Late rows in the range of a lost file of rollups expired without statistics
 
-**Found by.** A review of the fix of `storage-lost-rollup-file-erases-later-statistics`. It was a known issue.
+**Found by.** A model-made test, which stood in the README as an expected failure.
 
 **Symptom.** All copies of a file were lost, a minute of rows arrived in its range, and the file returned after `retention`. The window had 2,400 of 3,000 samples.
 A dispute of that range was forgotten in the same way.

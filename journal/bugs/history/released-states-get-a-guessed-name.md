@@ -1,6 +1,6 @@
 # Expired states of 0.5.0 got a guessed name
 
-**Found by.** A review of the fix of `storage-undone-rollout-relabels-released-states`. It was a known issue.
+**Found by.** A model-made test, which stood in the README as an expected failure.
 
 **Symptom.** A row with the code 1 was imported after a renumbering, with an earlier timestamp. It read as `Fault` instead of `Running`.
 
