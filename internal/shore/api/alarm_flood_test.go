@@ -230,6 +230,24 @@ func TestSummaryHasOneEntryForAnOutageAndForTheEndOfAService(t *testing.T) {
 	}
 }
 
+func TestSummaryKeepsTheOrderOfOneAlarmsEvents(t *testing.T) {
+	f := newFloodFleet(t)
+	f.Advance(time.Minute)
+	request := &apiv1.SummarizeAlarmEventsRequest{
+		From:   timestamppb.New(time.UnixMilli(f.NowMs())),
+		Filter: &apiv1.AlarmEventFilter{WordPatterns: []string{"warm"}},
+	}
+	for _, value := range []float64{math.NaN(), 0, math.NaN()} {
+		f.write("fenmark/a", value)
+		f.RunIdle(3 * time.Second)
+	}
+	var kinds []string
+	for _, entry := range expect.Must(f.twins.SummarizeAlarmEvents(t.Context(), request)).Entries {
+		kinds = append(kinds, entry.Event.Kind.String()[len("ALARM_EVENT_KIND_"):])
+	}
+	expect.Equal(t, "kinds", kinds, []string{"UNDETERMINED", "DETERMINED", "UNDETERMINED"})
+}
+
 func TestFleetOverviewSumsOnlyCurrentPower(t *testing.T) {
 	c := apitest.New(t)
 	c.CommitConfig(site, twin.SiteConfig{Devices: apitest.ListPlannedDevices("stale", "kilo", "mega", "other",

@@ -117,7 +117,9 @@ func getEntryKey(event *alarm.Event) (key entryKey, spanMs int64) {
 
 // journalEntry is an AlarmJournalEntry. It is converted only if no later ones displace it.
 type journalEntry struct {
-	first      alarm.Event
+	first alarm.Event
+	// number counts the site's entries from 1.
+	number     int
 	eventCount uint32
 	severity   apiv1.Severity
 	// devices and alarms are nil unless the entry can have several events.
@@ -136,13 +138,16 @@ type journalSummary struct {
 	entryLimit, entryCount int
 	// openEntries holds those that can take further events.
 	openEntries map[entryKey]*journalEntry
-	isRestored  bool
+	// lastEntryNumbers holds the entry of each alarm's last event. No later event of it may join an earlier entry.
+	lastEntryNumbers map[alarm.Target]int
+	isRestored       bool
 }
 
 func newJournalSummary(site string, filter *eventFilter, entryLimit int) *journalSummary {
 	return &journalSummary{
 		site: site, filter: filter, entryLimit: entryLimit, counts: map[eventClass]uint64{},
 		raises: map[alarm.Target]*apiv1.FrequentAlarm{}, openEntries: map[entryKey]*journalEntry{},
+		lastEntryNumbers: map[alarm.Target]int{},
 	}
 }
 
@@ -188,19 +193,22 @@ func (j *journalSummary) countEvent(event *alarm.Event) {
 func (j *journalSummary) addToEntry(event *alarm.Event) {
 	key, spanMs := getEntryKey(event)
 	entry := j.openEntries[key]
-	if entry == nil || event.TimeMs-entry.first.TimeMs > spanMs || !hasSameEnd(event, &entry.first) {
+	name := alarm.Target{Rule: event.Alarm.Rule, Device: event.Alarm.Device, Channel: event.Alarm.Channel}
+	if entry == nil || event.TimeMs-entry.first.TimeMs > spanMs || !hasSameEnd(event, &entry.first) ||
+		spanMs > 0 && entry.number <= j.lastEntryNumbers[name] {
 		if len(j.entries) == 2*j.entryLimit {
 			j.entries = slices.Delete(j.entries, 0, j.entryLimit)
 			maps.DeleteFunc(j.openEntries, func(_ entryKey, open *journalEntry) bool {
 				return event.TimeMs-open.first.TimeMs > journalEntrySpanMs
 			})
 		}
-		entry = &journalEntry{first: *event}
+		entry = &journalEntry{first: *event, number: j.entryCount + 1}
 		j.entries, j.entryCount = append(j.entries, entry), j.entryCount+1
 		if spanMs >= 0 {
 			entry.devices, j.openEntries[key] = map[string]bool{}, entry
 		}
 	}
+	j.lastEntryNumbers[name] = entry.number
 	entry.eventCount, entry.severity = entry.eventCount+1, max(entry.severity, apiv1.Severity(event.Alarm.Severity))
 	if entry.devices != nil && event.Alarm.Device != "" {
 		entry.devices[event.Alarm.Device] = true

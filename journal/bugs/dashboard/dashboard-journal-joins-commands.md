@@ -10,6 +10,9 @@ cut in a flood 1,000.
 **Fix:** It joins those of one request, of one change of service, and of one cause of being undetermined. An entry names its
 first ten alarms.
 
+The first version could join an alarm's second `undetermined` to its first, so that `determined` stood last. No event now
+joins an entry that is older than its alarm's previous event; `TestSummaryKeepsTheOrderOfOneAlarmsEvents` shows it.
+
 **Test:** `TestDashboardJournalListsEachCommandWithItsSubject`, `TestSummaryHasOneEntryForAnOutageAndForTheEndOfAService`.
 
 **Cost:** A command on over 1,000 alarms of a site has a row for each request. One field in the API.
