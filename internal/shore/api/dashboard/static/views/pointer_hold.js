@@ -12,7 +12,7 @@ const TOUCH_HOLD_MS = 10_000;
  * @returns {ComponentChildren} A note on the lower edge of its panel, which moves nothing.
  */
 export function renderHoldNote(isUnsorted) {
-  const text = "Held under the pointer: the order and the selection are out of date";
+  const text = "Held under the pointer: the order or the matches are out of date";
   return isUnsorted && h("p", { class: "hold-note" }, text);
 }
 
