@@ -25,7 +25,6 @@ an invented number.
 
 - A meter that reports 0, and then its total again, looks like a counter that has risen. A read in which a counter leaves 0 is repeated with a
   search for its former total, which grows to all statistics. A total that no rollup has is an increase with a small bound.
-- A rise to an error value of less than twice the total is an increase if it follows a rest or a similar rise, and the read does not reach the fall, which it seeks
-  for an hour beyond its range. Up to there, the samples are those of a meter that updates its total rarely.
-- So is the total of a meter that has counted from 0 for over an hour before the read, if it returns by less than a doubling.
+- A rise by less than a doubling is an increase if it is at most 1% of the value, or at most 100 times the rise before, and no fall takes it back within an hour of the read's end.
+  Up to there, the samples are those of a meter that counts unevenly.
 - An unsigned rollover loses what was counted between the last sample and the maximum, as any reset does.

@@ -85,3 +85,15 @@ func TestCountersThatRestBetweenTheirStepsKeepExactIncreases(t *testing.T) {
 		}
 	}
 }
+
+func TestTotalThatIsRaisedByLessThanADoublingIsNoIncrease(t *testing.T) {
+	t.Parallel()
+	for minute := 70; minute < 80; minute++ {
+		f, readings := newFixture(t, Options{}), listFaultyReadings(240, 0, -1, 0)
+		for index := minute; index < len(readings); index++ {
+			readings[index].value += 30_000
+		}
+		f.saveReadings(f.addMeter(newMeterChannel(time.Minute, 0)), readings, false)
+		f.requireNoExcessIncrease(readings, history.RollupLength)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/history"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -45,4 +46,18 @@ func TestExpiredStatesWithoutANumberingKeepTheNamesOfALateImport(t *testing.T) {
 	}
 	expect.Equal(t, "the numberings of a live row", readNumberings(false), []string{expected})
 	expect.Equal(t, "the numberings of an imported row", readNumberings(true), []string{"Fault=1", expected})
+}
+
+func TestExpiredStatesOfAnExpiredListHaveNoNumbering(t *testing.T) {
+	t.Parallel()
+	f := newSealingFixture(t, vfs.NewMem(), rollupOptions)
+	device := f.addDevice("a", schema.Channel{Name: "meter", Interval: time.Minute, States: "Fault=1"})
+	f.saveReadings(device, listMinuteReadings(1), false)
+	f.endSegments()
+	f.saveCheckpoint(device)
+	f.editList(device, []schema.Channel{{Name: "meter", Interval: time.Minute, States: "Running=1"}})
+	f.maintainFor(2 * dayMs)
+	f.site.expireChannelLists(f.site.devices[0], f.site.uptimeMs-dayMs)
+	expect.Equal(t, "states", f.readWindows("meter", startMs, startMs+1, time.Hour)[0].States,
+		[]history.StateTime{{Code: 1, DurationMs: minuteMs, IsNumberingUnknown: true}})
 }

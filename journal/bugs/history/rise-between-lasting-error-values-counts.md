@@ -5,7 +5,7 @@
 **Symptom.** A meter reported 2^31 for over an hour, and then 2^32 - 1. The window, read alone, had an increase of 2 billion with a bound of 1.
 
 **Cause.** A rise by less than a doubling went into the bound only if the read saw both the jump before it and the fall after it. The same mistake counted a rise between two error
-values below the total, the return from one above half of the total, and a rise to one below twice the total.
+values below the total, the return from one above half of the total, a rise to one below twice the total, and a meter that was replaced by one with a higher total.
 
 **Fix.** A level that an irregular step has reached is unconfirmed until the counter counts, and [rises from it](../../../docs/format/history.md#increases) go into the bound without any later sample.
 A read in which a counter leaves a rest at once is repeated with a search for how it got there, as one that leaves 0 already was.

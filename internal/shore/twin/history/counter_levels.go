@@ -36,6 +36,11 @@ func (s *counterStep) getRate() float64 {
 	return s.getSize() / float64(max(s.to.TimeMs-s.from.TimeMs, 1))
 }
 
+// isFarLargerThan reports whether s is too large for the counting of next. A step across a gap can have any size.
+func (s *counterStep) isFarLargerThan(next *counterStep) bool {
+	return !s.isAcrossGap && s.getSize() > minOutlierFactor*next.getSize()
+}
+
 // followLevel includes step, which is between two consecutive good samples or within a Summary. It returns the
 // counter's total before that.
 func (b *windowBuilder) followLevel(series *seriesTotals, step counterStep) (total Point) {
@@ -79,7 +84,7 @@ func (b *windowBuilder) followRise(series *seriesTotals, rise counterStep) {
 	if !track.hasOrigin && (isLarge && track.hasRested || endsFirstRest && rise.to.TimeMs > b.grid.boundaries[0]) {
 		series.counter.requestOrigin(rise.to.TimeMs)
 	}
-	if track.hasRested {
+	if track.hasRested || track.lastRise.isFarLargerThan(&rise) {
 		b.settleLastRise(series, false)
 	}
 	total := track.formerTotal
@@ -90,7 +95,7 @@ func (b *windowBuilder) followRise(series *seriesTotals, rise counterStep) {
 	isSuspect := track.isUnconfirmed && (isTooFast || isReturn && (track.hasRested || followsFall) ||
 		(endsFirstRest || exceedsTotal) && !rise.to.isJumpAfter(track.origin.to))
 	// Counting confirms a jump only if it is of a similar size.
-	if isSuspect || !track.hasRisen && !track.origin.isAcrossGap && track.origin.getSize() > minOutlierFactor*size {
+	if isSuspect || !track.hasRisen && track.origin.isFarLargerThan(&rise) {
 		b.addJumpsToBounds(series)
 	}
 	if track.isUnconfirmed = isSuspect && !isReturn; isSuspect {
@@ -104,7 +109,7 @@ func (b *windowBuilder) followRise(series *seriesTotals, rise counterStep) {
 }
 
 // settleLastRise reports whether the last rise can have led to an error value, because it isTakenBack, or is an outlier
-// after which the counter has not counted. It then adds it to the bound.
+// that no similar rise has followed. It then adds it to the bound.
 func (b *windowBuilder) settleLastRise(series *seriesTotals, isTakenBack bool) bool {
 	track := &series.counter.level
 	isSuspect := track.hasRisen && track.lastRise.isAbrupt && (isTakenBack || track.isOutlier)
