@@ -32,12 +32,6 @@ Only a declaration tells them apart: `mode: cyclic`, or
 With `time_resolution`, such a change is told from a repeat by the tag's next change, or by the end of the backlog. If a backlog of several
 messages has neither in the same message, it still counts as a repeat. No test has shown that.
 
-## Unannounced changes
-
-The units of a round's changes are read after it. That misses a change if the server writes the value before the unit, which no client can
-see, and in the pause after a slow check: four times its duration, or 10 s after a failure or a timeout of 200 ms. Waiting for every check would
-make all values as late as the slowest Read. A structure's definition is still only read every 10 s; a check per round was not tried.
-
 ## Unread fields on an upgraded device
 
 A device that has run 0.5.0 ignores an integer `id`, `err` or `status`, until its mapping is edited. No rule can both keep its readings and

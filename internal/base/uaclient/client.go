@@ -119,6 +119,7 @@ func (c *Client) Connect(ctx context.Context) (err error) {
 	// A restarted server can have given the token and the subscriptions' IDs to another client.
 	if started, _ := GetValue(startTime).(time.Time); !started.Equal(c.session.ServerStartTime) {
 		c.forgetSubscriptions(c.session.Subscriptions...)
+		c.dropRounds()
 		clear(c.session.Items)
 		c.types.Store(new(typeCache))
 		isForeign := !isNew && !c.session.ServerStartTime.IsZero()
@@ -217,6 +218,7 @@ func (c *Client) closeSession(ctx context.Context, deletesSubscriptions bool) {
 // Disconnect follows each successful Connect. It leaves the session on the server, unless isLast and not KeepsSession.
 func (c *Client) Disconnect(ctx context.Context, isLast bool) {
 	c.stopPolls()
+	c.recordMetadata()
 	if c.saveSession(true); isLast && !c.options.KeepsSession {
 		c.closeSession(ctx, true)
 	}

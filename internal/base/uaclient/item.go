@@ -40,10 +40,15 @@ type Item struct {
 	QueueSize  uint32
 	// HasNoFilter means that the server has refused to report a new timestamp as a change.
 	HasNoFilter bool
-	// LastHash identifies the source timestamp and the content of the last delivered value.
-	LastHash uint64
+	// LastHash identifies the source timestamp and the content of the last delivered value, and receivedHash those of
+	// the last received one.
+	LastHash, receivedHash uint64
 	// IsOrphaned means that the node was deleted. A new node with the same ID needs a new item.
 	IsOrphaned bool
+	// LastUnit is the last unit that was known, or nil.
+	LastUnit *Unit `json:",omitempty"`
+	// IgnoresUnit is set by a caller that needs no confirmation of each value's unit.
+	IgnoresUnit bool `json:"-"`
 	// Refusal is not good if the server has refused the item, which then delivers nothing.
 	Refusal ua.StatusCode `json:"-"`
 
@@ -100,7 +105,8 @@ func (c *Client) SetItems(ctx context.Context, nodes []*ua.NodeID) ([]*Item, err
 	}
 	count, subscriptionCount := len(c.session.Items), len(c.session.Subscriptions)
 	defer func() {
-		if len(unused) > 0 || count != len(c.session.Items) || subscriptionCount != len(c.session.Subscriptions) {
+		if c.recordMetadata() || len(unused) > 0 || count != len(c.session.Items) ||
+			subscriptionCount != len(c.session.Subscriptions) {
 			c.saveSession(false)
 		}
 	}()

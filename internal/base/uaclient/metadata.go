@@ -2,7 +2,6 @@ package uaclient
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -17,9 +16,6 @@ const (
 	metadataInterval = 10 * time.Second
 	// pendingUnitInterval spaces the reads of the units that are pending.
 	pendingUnitInterval = time.Second
-	// unitCheckTimeout limits the time by which checkUnits delays a round. A check is followed by a pause of
-	// unitCheckPauseFactor times its duration, so that it takes a fifth of a slow server's time at most.
-	unitCheckTimeout, unitCheckPauseFactor = 200 * time.Millisecond, 4
 )
 
 // metadata gives an item's values their meaning. Each item has its own, because another's queue can still hold values
@@ -33,9 +29,9 @@ type metadata struct {
 type metadataRead struct {
 	items    []*Item
 	previous []metadata
-	// units has an element per item. isOutdated is keyed by their types.
-	units      []nodeUnit
-	isOutdated map[*typeCache]bool
+	// units has an element per item. confirmedTypes is the result of confirmTypes for their types.
+	units          []nodeUnit
+	confirmedTypes map[*typeCache]*typeCache
 }
 
 func newMetadataRead(items []*Item) metadataRead {
@@ -54,11 +50,8 @@ func (c *Client) runMetadataRead(ctx context.Context, r *metadataRead, findsProp
 		r.units = mapSlice(r.previous, func(m metadata) nodeUnit { return m.nodeUnit })
 		err = c.readUnitProperties(ctx, r.units)
 	}
-	r.isOutdated = map[*typeCache]bool{}
-	for _, m := range r.previous {
-		if _, isCompared := r.isOutdated[m.types]; !isCompared && err == nil {
-			r.isOutdated[m.types], err = c.isOutdated(ctx, m.types)
-		}
+	if err == nil {
+		r.confirmedTypes, err = c.confirmTypes(ctx, mapSlice(r.previous, func(m metadata) *typeCache { return m.types }))
 	}
 	return err
 }
@@ -75,7 +68,7 @@ func (c *Client) applyMetadataRead(r *metadataRead) {
 			(unit.Name+unit.Symbol != "" || item.metadata.IsPending()) {
 			item.metadata.nodeUnit, item.needsRead = unit, true
 		}
-		if r.isOutdated[item.metadata.types] {
+		if confirmed := r.confirmedTypes[item.metadata.types]; confirmed != nil && confirmed.isOutdated {
 			item.metadata.types, item.needsRead = types, true
 			c.types.Store(types)
 		}
@@ -91,13 +84,46 @@ func (c *Client) readFirstMetadata(ctx context.Context, items []*Item) error {
 	if err != nil && !isRefusal(err) && !hasCode(err, ua.StatusBadTimeout) {
 		return err
 	}
+	resumedTypes := c.types.Load().excludeTypes(func(t dataType) bool {
+		hash, isSaved := c.session.DefinitionHashes[t.node.String()]
+		return isSaved && hash != hashDefinition(t.definition)
+	})
 	for index, item := range items {
 		if item.metadata = (metadata{units[index], c.types.Load()}); !IsGood(item.metadata.Status) {
 			c.options.Logger.Warn("cannot read a node's unit", "node", item.Node.String(),
 				"error", item.metadata.Status)
 		}
+		if !item.isResumed {
+			continue
+		}
+		// The item's queue can hold values from before and after a change that no process has seen.
+		if item.metadata.types = resumedTypes; item.LastUnit != nil && *item.LastUnit != item.metadata.Unit {
+			item.metadata.forget(semanticsChangedBit)
+		}
 	}
 	return nil
+}
+
+// recordMetadata copies the known units and definitions to the session, and reports whether that has changed it.
+func (c *Client) recordMetadata() (hasChanged bool) {
+	caches := map[*typeCache]bool{}
+	for _, item := range c.session.Items {
+		m := item.metadata
+		if m.types != nil && !m.types.isOutdated {
+			caches[m.types] = true
+		}
+		if m.Name+m.Symbol != "" && (item.LastUnit == nil || *item.LastUnit != m.Unit) {
+			item.LastUnit, hasChanged = new(m.Unit), true
+		}
+	}
+	if types := c.types.Load(); caches[types] {
+		for _, t := range types.listStructures() {
+			if key, hash := t.node.String(), hashDefinition(t.definition); c.session.DefinitionHashes[key] != hash {
+				c.session.DefinitionHashes[key], hasChanged = hash, true
+			}
+		}
+	}
+	return hasChanged
 }
 
 // startMetadataCheck starts the periodic read if it is due.
@@ -109,7 +135,8 @@ func (c *Client) startMetadataCheck(ctx context.Context) {
 	if c.pendingCheckedAt = time.Now(); isFull {
 		c.allCheckedAt = c.pendingCheckedAt
 	}
-	c.metadataCheck = c.startPoll(ctx, func(item *Item) bool { return isFull || item.metadata.IsPending() },
+	isDue := func(item *Item) bool { return isFull || item.metadata.IsPending() || item.metadata.types.isOutdated }
+	c.metadataCheck = c.startPoll(ctx, isDue,
 		func(ctx context.Context, p *poll) error { return c.runMetadataRead(ctx, &p.metadataRead, true) })
 }
 
@@ -117,7 +144,9 @@ func (c *Client) startMetadataCheck(ctx context.Context) {
 // The next check repeats what has failed.
 func (c *Client) finishMetadataCheck() {
 	c.applyMetadataRead(&c.metadataCheck.metadataRead)
-	stopPoll(&c.metadataCheck)
+	if stopPoll(&c.metadataCheck); c.recordMetadata() {
+		c.saveSession(false)
+	}
 }
 
 // needsMetadataRead reports whether the item's metadata may not be that of change. A unit that was unreadable together
@@ -125,40 +154,6 @@ func (c *Client) finishMetadataCheck() {
 func (change *Change) needsMetadataRead() bool {
 	return change.Value.Status&metadataBits != 0 || change.followsLoss ||
 		change.endsBadStatus && change.Item.metadata.IsPending()
-}
-
-// checkUnits reads the units of the items that have changes in the round and announce nothing. One that differs is
-// unknown from this round on, until the periodic read has followed the values of the former unit.
-func (c *Client) checkUnits(ctx context.Context) {
-	startedAt, isAnnounced := time.Now(), map[*Item]bool{}
-	if startedAt.Before(c.unitCheckAt) {
-		return
-	}
-	for _, message := range c.messages {
-		for index := range message.Changes {
-			change := &message.Changes[index]
-			if unit := &change.Item.metadata.nodeUnit; unit.property != nil && IsGood(unit.Status) {
-				isAnnounced[change.Item] = isAnnounced[change.Item] || change.needsMetadataRead()
-			}
-		}
-	}
-	maps.DeleteFunc(isAnnounced, func(_ *Item, isSet bool) bool { return isSet })
-	items := slices.Collect(maps.Keys(isAnnounced))
-	if len(items) == 0 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, unitCheckTimeout)
-	defer cancel()
-	units := mapSlice(items, func(item *Item) nodeUnit { return item.metadata.nodeUnit })
-	err := c.readUnitProperties(ctx, units)
-	for index, item := range items {
-		if unit := units[index].Unit; unit != item.metadata.Unit && unit.Name+unit.Symbol != "" {
-			item.metadata.forget(semanticsChangedBit)
-		}
-	}
-	if c.unitCheckAt = time.Now().Add(unitCheckPauseFactor * time.Since(startedAt)); err != nil {
-		c.unitCheckAt = time.Now().Add(metadataInterval)
-	}
 }
 
 // describeChanges gives each change of the round its metadata, and removes its metadataBits. The server states only its
@@ -183,10 +178,11 @@ func (c *Client) describeChanges(ctx context.Context) {
 	types, nextByItem := new(typeCache), map[*Item]metadata{}
 	for index, item := range items {
 		next := metadata{units[index], item.metadata.types}
-		if next.IsPending() && bitsByItem[item]&semanticsChangedBit == 0 {
+		// After an unannounced change, only the periodic read follows all values of the former metadata.
+		if (next.IsPending() || item.metadata.Unit == unknownUnit) && bitsByItem[item]&semanticsChangedBit == 0 {
 			next.nodeUnit = item.metadata.nodeUnit
 		}
-		if bitsByItem[item]&structureChangedBit != 0 || lastMarked[item].followsLoss {
+		if bitsByItem[item]&structureChangedBit != 0 || lastMarked[item].followsLoss && !next.types.isOutdated {
 			next.types = types
 			c.types.Store(types)
 		}
@@ -204,14 +200,15 @@ func (c *Client) describeChanges(ctx context.Context) {
 			item.metadata.forget(bits)
 		}
 		change.Value.Status &^= metadataBits
-		change.Unit, change.types, item.hasDelivered = item.metadata.Unit, item.metadata.types, true
+		change.Unit, change.unitProperty, change.types = item.metadata.Unit, item.metadata.property, item.metadata.types
+		change.announcedBits, item.hasDelivered = bits, true
 	}
 }
 
 // forget makes the parts of m unknown that bits concern.
 func (m *metadata) forget(bits ua.StatusCode) {
 	if bits&semanticsChangedBit != 0 {
-		m.Unit = Unit{Status: ua.StatusBadDataUnavailable}
+		m.Unit = unknownUnit
 	}
 	if bits&structureChangedBit != 0 {
 		m.types = &typeCache{isUnavailable: true}

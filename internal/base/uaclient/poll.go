@@ -12,10 +12,11 @@ import (
 type poll struct {
 	metadataRead
 	cancel context.CancelFunc
-	// values, err and the results of metadataRead are set when done is closed.
-	done   chan struct{}
-	values []*ua.DataValue
-	err    error
+	// The other fields and the results of metadataRead are set when done is closed.
+	done     chan struct{}
+	values   []*ua.DataValue
+	duration time.Duration
+	err      error
 }
 
 // startPoll runs read in the background, or returns nil if no item is selected.
@@ -31,13 +32,20 @@ func (c *Client) startPoll(
 	if len(items) == 0 {
 		return nil
 	}
-	p := &poll{metadataRead: newMetadataRead(items), done: make(chan struct{})}
+	p := &poll{metadataRead: newMetadataRead(items)}
+	p.start(ctx, read)
+	return p
+}
+
+func (p *poll) start(ctx context.Context, read func(context.Context, *poll) error) {
 	ctx, p.cancel = context.WithCancel(ctx)
+	p.done = make(chan struct{})
 	go func() {
 		defer close(p.done)
+		startedAt := time.Now()
 		p.err = read(ctx, p)
+		p.duration = time.Since(startedAt)
 	}()
-	return p
 }
 
 // isDone is false for nil.
@@ -65,6 +73,7 @@ func stopPoll(p **poll) {
 func (c *Client) stopPolls() {
 	stopPoll(&c.valuePoll)
 	stopPoll(&c.metadataCheck)
+	stopPoll(&c.valueCheck)
 }
 
 // startValuePoll reads the items that are polled or need a Read, if that is due. It then reads their metadata, because
@@ -98,7 +107,7 @@ func (c *Client) finishValuePoll(message *Message) error {
 			item.metadata == p.previous[index] {
 			value.Status &^= metadataBits
 			message.addChange(item, value, !item.IsPolled())
-			item.hasDelivered = true
+			message.Changes[len(message.Changes)-1].isRead, item.hasDelivered = true, true
 		}
 	}
 	if p.err != nil && !hasCode(p.err, ua.StatusBadTimeout) { // The next poll may be faster.

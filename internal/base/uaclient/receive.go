@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -28,9 +29,16 @@ type Change struct {
 	Value *ua.DataValue
 	// IsRepeat means that an earlier connection or process may have delivered the value.
 	IsRepeat bool
-	// Unit and types are the metadata that applies to Value.
-	Unit  Unit
-	types *typeCache
+	// Unit, which was read from unitProperty, and types are the metadata that applies to Value.
+	Unit         Unit
+	unitProperty *ua.NodeID
+	types        *typeCache
+	// announcedBits holds the metadataBits that Value came with.
+	announcedBits ua.StatusCode
+	// hash becomes Item.LastHash.
+	hash uint64
+	// isRead means that a poll has read Value, and then its metadata.
+	isRead bool
 	// followsLoss means that a message before it was lost, and endsBadStatus that the previous value was not good.
 	followsLoss, endsBadStatus bool
 }
@@ -57,10 +65,9 @@ type receiver struct {
 	valuePoll, metadataCheck *poll
 	// pollAt is when the next valuePoll is due. The others are the starts of the last metadataCheck of each kind.
 	pollAt, allCheckedAt, pendingCheckedAt time.Time
-	// unitCheckAt is the earliest start of the next checkUnits.
-	unitCheckAt time.Time
 	// capacityRetryAt is when polled items may be offered to the server again.
 	capacityRetryAt time.Time
+	checkQueue
 }
 
 // TakeLossCount returns the number of lost messages, queue overflows and lost subscriptions since the last call.
@@ -69,12 +76,29 @@ func (c *Client) TakeLossCount() (count uint64) {
 	return count
 }
 
-// Receive returns the messages of one round, in which each subscription reports, in order. The messages are valid also
-// with an error, after which the caller has to connect anew. The server keeps them until they are committed.
-func (c *Client) Receive(ctx context.Context) ([]*Message, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, err
+// Receive waits for one round, in which each subscription reports. It returns the messages of the rounds whose metadata
+// is confirmed, in order. They are valid also with an error, after which the caller has to connect anew. The server
+// keeps them until they are committed.
+func (c *Client) Receive(ctx context.Context) (messages []*Message, err error) {
+	if err = ctx.Err(); err == nil {
+		sequences := c.getNextSequences()
+		err = c.collectRound(ctx)
+		c.queueRound(sequences)
 	}
+	messages = c.releaseRounds(ctx, err != nil || ctx.Err() != nil)
+	for _, message := range messages {
+		for _, change := range message.Changes {
+			change.Item.LastHash = change.hash
+			if hasCode(change.Value.Status, ua.StatusBadNodeIDUnknown, ua.StatusBadNodeIDInvalid) {
+				change.Item.IsOrphaned = true
+			}
+		}
+	}
+	return messages, err
+}
+
+// collectRound sets c.messages, also with an error.
+func (c *Client) collectRound(ctx context.Context) error {
 	// A request in flight is completed, because a server need not support Republish.
 	requestContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
@@ -84,9 +108,8 @@ func (c *Client) Receive(ctx context.Context) ([]*Message, error) {
 	c.startValuePoll(ctx)
 	c.startMetadataCheck(ctx)
 	first, err := c.receiveRound(requestContext)
-	c.checkUnits(requestContext)
 	if c.describeChanges(requestContext); first == nil {
-		return c.messages, err
+		return err
 	}
 	last := c.messages[len(c.messages)-1]
 	if hasCheckResult {
@@ -101,18 +124,25 @@ func (c *Client) Receive(ctx context.Context) ([]*Message, error) {
 		})
 	}
 	c.messages[len(c.messages)-1].IsComplete = true
-	return c.messages, err
+	return err
+}
+
+func (c *Client) getNextSequences() map[*subscription]uint32 {
+	sequences := map[*subscription]uint32{}
+	for _, s := range c.session.Subscriptions {
+		sequences[s] = s.NextSequence
+	}
+	return sequences
 }
 
 // PrepareCommit returns the function that lets Receive acknowledge the messages that it has returned so far, or nil if
 // there is no new one.
 func (c *Client) PrepareCommit() (commit func()) {
-	sequences := map[*subscription]uint32{}
-	for _, s := range c.session.Subscriptions {
-		if s.NextSequence != s.CommittedSequence {
-			sequences[s] = s.NextSequence
-		}
+	sequences := c.getNextSequences()
+	if len(c.rounds) > 0 {
+		sequences = maps.Clone(c.rounds[0].startSequences)
 	}
+	maps.DeleteFunc(sequences, func(s *subscription, sequence uint32) bool { return sequence == s.CommittedSequence })
 	if len(sequences) == 0 {
 		return nil
 	}
@@ -328,15 +358,14 @@ func (m *Message) addChange(item *Item, value *ua.DataValue, isRead bool) {
 	content.UpdateMask()
 	encoded, _ := content.Encode() // It has been decoded, so it can be encoded.
 	hash := xxhash.Sum64(encoded)
-	isSame := !value.SourceTimestamp.IsZero() && hash == item.LastHash
+	isSame := !value.SourceTimestamp.IsZero() && hash == item.receivedHash
 	if item.hasLoss && !isSame {
 		value.Status |= OverflowBits
 	}
 	isRepeat := isRead || isSame && item.queuedCount == 0
 	m.Changes = append(m.Changes, Change{
 		Item: item, Value: value, IsRepeat: isRepeat, Unit: item.metadata.Unit, types: item.metadata.types,
-		followsLoss: item.hasLoss, endsBadStatus: IsGood(value.Status) && !item.isGood,
+		followsLoss: item.hasLoss, endsBadStatus: IsGood(value.Status) && !item.isGood, hash: hash,
 	})
-	item.LastHash, item.needsRead, item.hasLoss, item.isGood = hash, false, false, IsGood(value.Status)
-	item.IsOrphaned = item.IsOrphaned || hasCode(value.Status, ua.StatusBadNodeIDUnknown, ua.StatusBadNodeIDInvalid)
+	item.receivedHash, item.needsRead, item.hasLoss, item.isGood = hash, false, false, IsGood(value.Status)
 }

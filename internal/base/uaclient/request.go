@@ -47,6 +47,11 @@ func hasCode(err error, codes ...ua.StatusCode) bool {
 	return isStatus && slices.Contains(codes, status&0xFFFF_0000)
 }
 
+// isBusy reports whether an operation with status may succeed if it is repeated at once.
+func isBusy(status ua.StatusCode) bool {
+	return hasCode(status, busyCodes...) || hasCode(status, ua.StatusBadTimeout)
+}
+
 // isTooLarge includes gopcua's refusals of a response, which have no sentinel.
 func isTooLarge(err error) bool {
 	return hasCode(err, sizeCodes...) ||

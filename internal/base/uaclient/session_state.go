@@ -37,6 +37,8 @@ type sessionState struct {
 	// Items is keyed by client handle. Handles are random, so that an item which the client has forgotten
 	// cannot deliver its values to another.
 	Items map[uint32]*Item
+	// DefinitionHashes identifies the last known definition of each structure, by the node of its data type.
+	DefinitionHashes map[string]uint64
 	// IsFinal means that the client has stopped, so that each subscription's CommittedSequence is current.
 	IsFinal bool
 	// needsTransfer means that Subscriptions belong to an earlier session.
@@ -47,7 +49,9 @@ type sessionState struct {
 
 // loadSession starts without a session if the file is not usable. That loses only the server's queued samples.
 func (c *Client) loadSession() {
-	c.session = sessionState{Version: sessionVersion, URL: c.options.URL, Items: map[uint32]*Item{}}
+	c.session = sessionState{
+		Version: sessionVersion, URL: c.options.URL, Items: map[uint32]*Item{}, DefinitionHashes: map[string]uint64{},
+	}
 	if !c.options.KeepsSession {
 		return
 	}
@@ -67,6 +71,12 @@ func (c *Client) loadSession() {
 			s.CommittedSequence = 0
 		}
 		s.NextSequence = s.CommittedSequence
+	}
+	for _, item := range saved.Items {
+		item.receivedHash = item.LastHash
+	}
+	if saved.DefinitionHashes == nil {
+		saved.DefinitionHashes = c.session.DefinitionHashes
 	}
 	saved.followsCrash = !saved.IsFinal
 	c.session = saved

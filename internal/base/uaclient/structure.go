@@ -6,13 +6,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
 	"reflect"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/gopcua/opcua/id"
@@ -36,25 +33,6 @@ var nameEscaper = strings.NewReplacer(".", "_", "[", "_", "]", "_")
 
 // IsMemberPath reports whether a Member can have path.
 func IsMemberPath(path string) bool { return memberPath.MatchString(path) }
-
-// dataType says how a value is encoded: as a structure if definition is set, and otherwise as builtIn.
-type dataType struct {
-	builtIn    ua.TypeID
-	definition *ua.StructureDefinition
-	// node is the data type that has definition.
-	node *ua.NodeID
-	// err says why the type is unknown, until retryAt.
-	err     error
-	retryAt time.Time
-}
-
-// typeCache is keyed by the node of a data type or of its binary encoding. A change of a definition starts another.
-type typeCache struct {
-	mutex sync.Mutex
-	types map[string]dataType
-	// isUnavailable means that the server has replaced the definitions before they were read.
-	isUnavailable bool
-}
 
 // memberDecoder collects the members of one value.
 type memberDecoder struct {
@@ -248,90 +226,4 @@ func (d *memberDecoder) readElements(
 		return err
 	}
 	return d.addValue(ctx, path, variant, depth)
-}
-
-// getType keeps a refusal for capacityRetryInterval, and no failure of the connection.
-func (c *Client) getType(ctx context.Context, cache *typeCache, node *ua.NodeID, isEncoding bool) dataType {
-	if cache.isUnavailable {
-		return dataType{err: errors.New("the server has changed its definition since the value")}
-	}
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	t, isKnown := cache.types[node.String()]
-	if !isKnown || t.err != nil && time.Now().After(t.retryAt) {
-		if t = c.resolveType(ctx, node, isEncoding); isRefusal(t.err) {
-			t.retryAt = time.Now().Add(capacityRetryInterval)
-		}
-		if cache.types == nil {
-			cache.types = map[string]dataType{}
-		}
-		cache.types[node.String()] = t
-	}
-	return t
-}
-
-// isOutdated reports whether the server states another definition than cache has.
-func (c *Client) isOutdated(ctx context.Context, cache *typeCache) (bool, error) {
-	cache.mutex.Lock()
-	types := slices.DeleteFunc(slices.Collect(maps.Values(cache.types)), func(t dataType) bool { return t.node == nil })
-	cache.mutex.Unlock()
-	values, err := c.Read(ctx, ua.AttributeIDDataTypeDefinition,
-		mapSlice(types, func(t dataType) *ua.NodeID { return t.node }))
-	for index, value := range values {
-		if definition := getDefinition(value); definition != nil &&
-			!reflect.DeepEqual(definition, types[index].definition) {
-			return true, nil
-		}
-	}
-	return false, err
-}
-
-// getDefinition returns nil unless value holds a structure's definition.
-func getDefinition(value *ua.DataValue) (definition *ua.StructureDefinition) {
-	if object, isObject := GetValue(value).(*ua.ExtensionObject); isObject && object != nil {
-		definition, _ = object.Value.(*ua.StructureDefinition)
-	}
-	return definition
-}
-
-func (c *Client) resolveType(ctx context.Context, node *ua.NodeID, isEncoding bool) (t dataType) {
-	reference := uint32(id.HasEncoding)
-	for range maxDepth {
-		if !isEncoding {
-			switch number := node.IntID(); {
-			case node.Namespace() != 0 || number == 0 || number > id.Enumeration:
-			case number == id.Enumeration:
-				return dataType{builtIn: ua.TypeIDInt32}
-			case slices.Contains([]uint32{id.Number, id.Integer, id.UInteger}, number):
-				return dataType{builtIn: ua.TypeIDVariant}
-			default:
-				return dataType{builtIn: ua.TypeID(number)}
-			}
-			values, err := c.Read(ctx, ua.AttributeIDDataTypeDefinition, []*ua.NodeID{node})
-			if err != nil {
-				return dataType{err: err}
-			}
-			// A subtype has further fields, so the definition of its supertype does not apply.
-			if definition := getDefinition(values[0]); definition != nil {
-				if t.err == nil {
-					t.builtIn, t.definition, t.node = ua.TypeIDExtensionObject, definition, node
-				}
-				return t
-			}
-			reference, t.err = id.HasSubtype, ua.StatusBadDataTypeIDUnknown
-		}
-		results, err := c.Browse(ctx, ua.BrowseDescription{
-			BrowseDirection: ua.BrowseDirectionInverse, ReferenceTypeID: ua.NewNumericNodeID(0, reference),
-		}, node)
-		switch {
-		case err != nil:
-			return dataType{err: err}
-		case !IsGood(results[0].StatusCode):
-			return dataType{err: results[0].StatusCode}
-		case len(results[0].References) == 0:
-			return dataType{err: ua.StatusBadDataTypeIDUnknown}
-		}
-		node, isEncoding = results[0].References[0].NodeID.NodeID, false
-	}
-	return dataType{err: ua.StatusBadDataTypeIDUnknown}
 }

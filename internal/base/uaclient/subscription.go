@@ -137,6 +137,7 @@ func (c *Client) deleteSubscription(ctx context.Context, subscriptionID uint32) 
 func (c *Client) Unsubscribe(ctx context.Context) error {
 	subscriptions := c.session.Subscriptions
 	c.stopPolls()
+	c.dropRounds()
 	c.session.Subscriptions, c.capacityRetryAt = nil, time.Time{}
 	clear(c.session.Items)
 	for _, s := range subscriptions {

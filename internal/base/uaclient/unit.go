@@ -50,6 +50,9 @@ type Unit struct {
 	Status ua.StatusCode
 }
 
+// unknownUnit is that of a value beside a change of its node's unit.
+var unknownUnit = Unit{Status: ua.StatusBadDataUnavailable}
+
 // IsPending reports whether the node may have a unit that a later request can read.
 func (u Unit) IsPending() bool { return !IsGood(u.Status) && !hasCode(u.Status, denialCodes...) }
 

@@ -65,22 +65,95 @@ func TestStructureIsDecodedWithItsChangedDefinition(t *testing.T) {
 	laterMs := time.Now().UnixMilli() + 2000
 	r.WaitUntil(t, "a later sample", func() bool { return r.getLatest("a").timeMs > laterMs })
 	expect.Equal(t, "whether a has had the value of B", r.hasSample("a", "2"), false)
+}
 
-	writePair("AB", 0) // Only the periodic check can notice this change.
-	laterMs = time.Now().UnixMilli() + 2000
+func TestUnannouncedChangeOfAStructureGivesNoWrongValue(t *testing.T) {
+	options, server := StartAsyncua(t)
+	fmt.Fprintln(server.Input, `[{"name": "Pair", "value": "AB", "status": 0}]`)
+	r, _ := startSource(t, options, ",address,member\na,1,1,low,ns=1;s=Pair,A\nspeed,1,1,low,ns=1;s=Rotor,Speed")
+	r.waitForValue(t, "a", "1")
+	fmt.Fprintln(server.Input, `[{"name": "Pair", "value": "BA", "status": 0}]`)
+	r.waitForRightValue(t, "a", "1")
+	expect.Equal(t, "whether a has had the value of B", r.hasSample("a", "2"), false)
+	expect.Equal(t, "whether another structure has had a fault", r.hasSample("speed", "sensor_fault"), false)
+}
+
+// waitForRightValue waits until the latest sample is text, 2 s or more from now.
+func (r *Recorder) waitForRightValue(t *testing.T, name, text string) {
+	laterMs := time.Now().UnixMilli() + 2000
 	r.WaitUntil(t, "a right sample again", func() bool {
-		latest := r.getLatest("a")
-		return latest.timeMs > laterMs && latest.text == "1"
+		latest := r.getLatest(name)
+		return latest.timeMs > laterMs && latest.text == text
 	})
 }
 
-func TestMonitoredValueWithAnUnannouncedUnitIsAFault(t *testing.T) {
-	options, runCommand := startFaultyOPCUAServer(t, `{"name": "a", "value": 1, "unit": "kilowatt"}`)
-	r, _ := startSource(t, options, ",unit\na,1,1,low,kW")
+// startLastingSource is startSource with a session that the next source with options.DataDirectory resumes.
+func startLastingSource(t *testing.T, options Options, channels string) (*Recorder, func()) {
+	s, r := newSource(t, options, channels)
+	expect.NoError(t, s.loadAdaptations(options.DataDirectory))
+	return r, runSource(t, s, r)
+}
+
+func TestValueThatWasQueuedBeforeAnUnseenChangeOfItsStructureIsAFault(t *testing.T) {
+	const channels = ",address,member\na,1,1,low,ns=1;s=Pair,A"
+	options, server := StartAsyncua(t)
+	options.DataDirectory = t.TempDir()
+	fmt.Fprintln(server.Input, `[{"name": "Pair", "value": "AB", "status": 0}]`)
+	r, stop := startLastingSource(t, options, channels)
 	r.waitForValue(t, "a", "1")
-	runCommand(`{"name": "a", "value": 1000, "unit": "watt", "isUnannounced": true}`)
+	stop()
+	fmt.Fprintln(server.Input, `[{"name": "Pair", "value": "AB", "status": 0}]`)
+	time.Sleep(300 * time.Millisecond)
+	fmt.Fprintln(server.Input, `[{"name": "Pair", "value": "BA", "status": 0}]`)
+	time.Sleep(300 * time.Millisecond)
+	r, _ = startLastingSource(t, options, channels)
+	r.waitForRightValue(t, "a", "1")
+	expect.Equal(t, "whether a has had the value of B", r.hasSample("a", "2"), false)
+}
+
+func TestValueThatWasQueuedBeforeAnUnseenChangeOfItsUnitIsAFault(t *testing.T) {
+	const channels = ",unit\na,1,1,low,kW"
+	options, runCommand := startFaultyOPCUAServer(t, `{"name": "a", "value": 1000, "unit": "watt"}`)
+	options.DataDirectory = t.TempDir()
+	r, stop := startLastingSource(t, options, channels)
 	r.waitForValue(t, "a", "sensor_fault")
-	runCommand(`{"name": "a", "value": 2, "unit": "kilowatt"}`)
+	stop()
+	runCommand(`{"name": "a", "value": 2000}`)
+	time.Sleep(300 * time.Millisecond)
+	runCommand(`{"name": "a", "value": 2, "unit": "kilowatt", "isUnannounced": true}`)
+	time.Sleep(300 * time.Millisecond)
+	r, _ = startLastingSource(t, options, channels)
+	r.waitForRightValue(t, "a", "2")
+	expect.Equal(t, "whether a value in W is good", r.hasSample("a", "2000"), false)
+}
+
+func TestMonitoredValueWithAnUnannouncedUnitIsAFault(t *testing.T) {
+	for _, delayMs := range []int{0, 150, 700} {
+		t.Run(fmt.Sprint("delayMs=", delayMs), func(t *testing.T) {
+			options, runCommand := startFaultyOPCUAServer(t,
+				fmt.Sprintf(`{"name": "a", "value": 1, "unit": "kilowatt", "unitReadDelayMs": %d}`, delayMs))
+			r, _ := startSource(t, options, ",unit\na,1,1,low,kW")
+			r.waitForValue(t, "a", "1")
+			runCommand(`{"name": "a", "value": 1000, "unit": "watt", "isUnannounced": true}`)
+			r.waitForValue(t, "a", "sensor_fault")
+			runCommand(`{"name": "a", "value": 2, "unit": "kilowatt"}`)
+			r.waitForValue(t, "a", "2")
+			expect.Equal(t, "whether a value in W is good", r.hasSample("a", "1000"), false)
+		})
+	}
+}
+
+func TestUnitThatTimesOutMakesOnlyItsOwnValuesFaults(t *testing.T) {
+	options, runCommand := startFaultyOPCUAServer(t, `{"name": "a", "value": 1, "unit": "kilowatt"}`,
+		`{"name": "b", "value": 1}`)
+	options.Settings.Timeout = 2 * time.Second
+	r, _ := startSource(t, options, ",unit\na,1,1,low,kW\nb,1,1,low")
+	r.waitForValue(t, "a", "1")
+	runCommand(`[{"name": "a", "value": 1000, "unit": "watt", "isUnannounced": true, "unitReadDelayMs": 600000},` +
+		`{"name": "b", "value": 2}]`)
+	r.waitForValue(t, "a", "sensor_fault")
+	r.waitForValue(t, "b", "2")
+	runCommand(`{"name": "a", "value": 2, "unit": "kilowatt", "isUnannounced": true, "unitReadDelayMs": 0}`)
 	r.waitForValue(t, "a", "2")
 	expect.Equal(t, "whether a value in W is good", r.hasSample("a", "1000"), false)
 }

@@ -218,6 +218,22 @@ func TestHistoryEqualsTheLogOfNodeOPCUAWithOneSession(t *testing.T) {
 	f.checkHistoryEqualsLog()
 }
 
+func TestHistoryEqualsTheLogOfAServerWhoseUnitsAreSlowToRead(t *testing.T) {
+	options, server := source.StartLimitedOPCUAServer(t, "{}")
+	fmt.Fprintln(server.Input, `{"name": "c0", "value": 0, "unit": "kilowatt", "unitReadDelayMs": 400}`)
+	f := startRecovery(t, options.Settings, server, 12)
+	list := "channel,bound,max_bound,priority,type,unit\n"
+	for index := range 12 {
+		list += fmt.Sprintf("c%d,0,0,normal,float,kW\n", index)
+	}
+	expect.NoError(t, os.WriteFile(filepath.Join(f.deviceDirectory, "channels.csv"), []byte(list), 0o600))
+	f.disrupt(f.reload)
+	f.startChanges()
+	f.runFaults()
+	f.stopChanges()
+	f.checkHistoryEqualsLog()
+}
+
 func TestHistoryEqualsTheLogOfAsyncua(t *testing.T) {
 	options, server := source.StartAsyncua(t)
 	f := startRecovery(t, options.Settings, server, 12)

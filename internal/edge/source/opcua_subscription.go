@@ -163,6 +163,8 @@ func (s *opcuaSubscription) monitorItems(ctx context.Context, writer *rowWriter)
 	previous := s.channelsByItem
 	s.channelsByItem = map[*uaclient.Item][]int{}
 	for _, item := range items {
+		item.IgnoresUnit = !slices.ContainsFunc(channelsByNode[item.Node.String()],
+			func(index int) bool { return writer.channels[index].NeedsUnitCheck() })
 		for _, index := range channelsByNode[item.Node.String()] {
 			if item.Refusal != ua.StatusGood {
 				refusals[index] = fmt.Errorf("monitor %v: %w", item.Node, item.Refusal)

@@ -223,6 +223,11 @@ func newSource(t testing.TB, options Options, channels string) (*Source, *Record
 func startSource(t *testing.T, options Options, channels string) (*Recorder, func()) {
 	t.Helper()
 	s, r := newSource(t, options, channels)
+	return r, runSource(t, s, r)
+}
+
+// runSource runs s until the returned function is called or the test ends.
+func runSource(t *testing.T, s *Source, r *Recorder) func() {
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() {
@@ -235,7 +240,7 @@ func startSource(t *testing.T, options Options, channels string) (*Recorder, fun
 		running.Wait()
 	}
 	t.Cleanup(stop)
-	return r, stop
+	return stop
 }
 
 const (

@@ -12,4 +12,4 @@ and the next are faults, until the periodic check has the new unit.
 **Test:** `TestMonitoredValueWithAnUnannouncedUnitIsAFault`, against node-opcua.
 
 **Cost:** One Read per round that has a change of a node with a unit, and its round trip as latency, at most 200 ms. The
-load on a real controller is not measured. [Some cases remain](../../open/sources.md#unannounced-changes).
+load on a real controller is not measured. [A later fix](opcua-unconfirmed-metadata-gives-wrong-values.md) has replaced this check.

@@ -34,6 +34,7 @@ const {
  * @property {string} [unitName] Replaces the DisplayName of unit.
  * @property {keyof typeof StatusCodes} [unitStatus]
  * @property {boolean} [isUnannounced] Changes unit without the SemanticsChanged bit.
+ * @property {number} [unitReadDelayMs] Delays each Read of unit.
  * @property {number} [minSamplingMs]
  * @property {boolean} [delete] Deletes the variable.
  * @property {number} [clockErrorMs] Makes the variable hold the true time, stamped by a clock with this error.
@@ -41,6 +42,19 @@ const {
  * @property {number} [readDelayMs] Delays each Read of the variable.
  * @property {number} [timeMs] The source timestamp of value. The default is now.
  */
+
+/**
+ * @param {import("node-opcua").UAVariable} variable
+ * @param {number | undefined} delayMs
+ * @returns {void}
+ */
+function delayReads(variable, delayMs) {
+  if (delayMs !== undefined) {
+    /** @type {(oldestDate: unknown, callback: (error: null, value: unknown) => void) => void} */
+    const asyncRefresh = (_, callback) => void setTimeout(callback, delayMs, null, variable.readValue());
+    Object.assign(variable, { asyncRefresh, refreshFunc: () => {} }); // A Read refreshes only if both exist.
+  }
+}
 
 /**
  * @param {OPCUAServer} server
@@ -117,16 +131,13 @@ function runCommand(server, folder, command) {
       property.removeAllListeners();
     }
     property.setValueFromSource({ dataType: "ExtensionObject", value }, statusCode);
+    delayReads(property, command.unitReadDelayMs);
   }
   const { clockErrorMs, timeMs } = command;
   if (command.isUnreported) {
     variable.removeAllListeners();
   }
-  if (command.readDelayMs !== undefined) {
-    /** @type {(oldestDate: unknown, callback: (error: null, value: unknown) => void) => void} */
-    const asyncRefresh = (_, callback) => void setTimeout(callback, command.readDelayMs, null, variable.readValue());
-    Object.assign(variable, { asyncRefresh, refreshFunc: () => {} }); // A Read refreshes only if both exist.
-  }
+  delayReads(variable, command.readDelayMs);
   if (clockErrorMs === undefined) {
     const arrayType = Array.isArray(command.value) ? VariantArrayType.Array : VariantArrayType.Scalar;
     variable.setValueFromSource(
