@@ -14,18 +14,20 @@
 163 variants of a wide table, a long table and a JSON document, as spreadsheets and editors save them, gave no silent
 misread. A spreadsheet's day number beside a time column is refused with a message that names the field.
 
-## Unconfirmed reports of independent tests
-
-- From reading: after a restart, an MQTT channel takes whichever of two machines comes first, and a reload does not accept a
-  logger's new ID.
-
 ## A stopped controller with one moving tag
 
-It stays fresh, flagged `held`. A tag that comes to rest and a controller that stops give the device the same
-messages: the last change, and then keep-alives and Reads with the same value, status and timestamp. Taking that for a stop
-makes every channel of a running controller stale while its one moving tag rests.
-Only a declaration tells them apart: `mode: cyclic`, or
-`source.heartbeat`.
+It stays fresh, flagged `held`. A tag that comes to rest and a controller that stops give the device the same messages for any length of time:
+the last change, and then keep-alives and Reads with the same value, status and timestamp. Each answer is therefore given in both cases.
+
+| Answer | With a stopped controller | With a tag at rest |
+| --- | --- | --- |
+| Fresh and `held`, as now | True of the server's report. A watch with `require_measured` is undetermined. | Right |
+| Stale, or a quality that is not good, for all channels | Right | No alarm of the turbine can fire until the tag moves. That was [a reported bug](../bugs/sources/source-opcua-all-values-stale-after-each-movement.md). |
+| The same for that tag alone | The other channels stay fresh. | That tag has no alarm and no statistics for as long as it rests. |
+| Either, after a longer rest | Fresh for that long | The same after that time, since a rest has no limit |
+
+`held` is already the answer between good and refused: it says that only the server vouches for the value. Only a declaration tells the cases
+apart: `mode: cyclic`, or `source.heartbeat`.
 
 ## A change back to an earlier value after a crash
 
@@ -40,14 +42,17 @@ and two machines in the expected failure, and a code that goes from 0 to 7 is a 
 
 | Option | Result |
 | --- | --- |
-| Refuse an `id` that returns to an earlier value | Not built. The second machine's first reading is stored by then, and a counter that wraps stops the device. |
+| Skip an `id` that shares two times with another | [Built](../decisions/id-columns.md). It leaves machines whose timestamps differ. |
+| Refuse any `id` that returns to an earlier value | A counter that wraps, or a publisher's restart, would stop the device. |
 | Refuse a code that was 0 at the upgrade | Not built. A turbine's own error code would blind it at its first trip. |
+| Store such a reading with a quality that is not good | Not built. Alarms, watches and statistics leave it out as they do a refused one, and dead letters already keep a refused number. |
 
 ## A table's id column
 
-It is ignored with a warning, so two machines that only it tells apart share a channel. Taking it for a machine
-[refused each export with a row number](../bugs/sources/sources-row-id-column-refuses-file.md). The first two rows of both are
-equal, `1` and `2`, so a rule that awaits a repeated `id` has stored the second machine's reading by then.
+[A look-ahead](../decisions/id-columns.md) finds machines by an id that recurs, or by a single time. Two inputs remain, which equal an export or a
+live feed with row numbers: machines that have one row each, at different times, and the first rows of a live input's other machines, which are stored before an id recurs.
+Refusing them [refused each export with a row number](../bugs/sources/sources-row-id-column-refuses-file.md). The error at the
+first repeat names both ids.
 
 ## Computed channels with a late input
 

@@ -51,7 +51,8 @@ func (c *Client) runMetadataRead(ctx context.Context, r *metadataRead, findsProp
 		err = c.readUnitProperties(ctx, r.units)
 	}
 	if err == nil {
-		r.confirmedTypes, err = c.confirmTypes(ctx, mapSlice(r.previous, func(m metadata) *typeCache { return m.types }))
+		caches := mapSlice(r.previous, func(m metadata) *typeCache { return m.types })
+		r.confirmedTypes, err = c.confirmTypes(ctx, caches)
 	}
 	return err
 }

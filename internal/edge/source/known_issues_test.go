@@ -30,7 +30,7 @@ func TestMachinesWithAnIntegerIDShareNoChannelOnAnUpgradedDevice(t *testing.T) {
 	expect.Failure(t, len(samples) == 1, "the channel of machine 1 has %v of machine 2", samples)
 }
 
-// The same column counts the rows of a database's export.
+// These rows are also an export with row numbers, because no id recurs and no two share their time.
 func TestMachinesWithAnIDColumnShareNoChannel(t *testing.T) {
 	samples := listUnflaggedSamples(t, "time,id,speed\n1799323200,1,12\n1799323201,2,99", false)
 	expect.Failure(t, len(samples) == 1, "the channel of machine 1 has %v of machine 2", samples)

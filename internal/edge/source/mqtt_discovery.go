@@ -74,7 +74,9 @@ func DiscoverMQTT(ctx context.Context, settings config.Source) (table.Mapping, [
 			}
 		}
 		for index, identities := range record.ListIdentities(payloads, settings.Format, found) {
-			tags = append(tags, TopicTag{found[index], topic, identities})
+			if identities[found[index].Address] == nil { // Otherwise it is a column id that names the machine.
+				tags = append(tags, TopicTag{found[index], topic, identities})
+			}
 		}
 		err = cmp.Or(err, topicErr)
 	}

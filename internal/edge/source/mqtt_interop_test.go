@@ -208,6 +208,20 @@ func TestDiscoverMQTT(t *testing.T) {
 		"[{{  } plant/a map[]} {{  } plant/b map[]} {{wind wind m/s} plant/c map[node:[t1]]}]")
 }
 
+func TestDiscoverMQTTFindsTheMachinesOfAnIDColumn(t *testing.T) {
+	t.Parallel()
+	port, _ := StartOpenBroker(t, "")
+	publishMessage(t, port, "park",
+		"time,id,wind\n1799323200,1,7\n1799323200,2,8\n1799323201,1,7\n1799323201,2,8", "-r")
+	settings := config.Source{URL: "mqtt://127.0.0.1:" + port + "/park"}
+	expect.NoError(t, settings.Complete(""))
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, tags, err := DiscoverMQTT(ctx, settings)
+	expect.NoError(t, err)
+	expect.Equal(t, "the tags", fmt.Sprint(tags), "[{{wind wind } park map[id:[1 2]]}]")
+}
+
 // syncSink is a Recorder whose disk syncs only if isWorking.
 type syncSink struct {
 	*Recorder

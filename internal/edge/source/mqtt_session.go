@@ -72,6 +72,8 @@ type mqttSession struct {
 	unacknowledgedCount    atomic.Int64
 	maxUnacknowledgedCount int64
 	lastMessageTime        time.Time
+	// originsFailedAt spaces the attempts to save the origins.
+	originsFailedAt time.Time
 }
 
 func (a *mqttAdapter) runSession(ctx context.Context, writer *rowWriter) (err error) {
@@ -227,11 +229,12 @@ func (s *mqttSession) writeScans() time.Duration {
 // startCommit runs s.next in the background, unless it is empty or another is running.
 func (s *mqttSession) startCommit(ctx context.Context) {
 	c := s.next
+	savesOrigins := s.hasUnsavedOrigins && time.Since(s.originsFailedAt) >= adaptationInterval
 	if s.running != nil || s.deadLetters == nil ||
-		c.packetIDs == nil && c.rejected == nil && !c.isReread && !s.hasUnsavedOrigins {
+		c.packetIDs == nil && c.rejected == nil && !c.isReread && !savesOrigins {
 		return
 	}
-	if s.hasUnsavedOrigins {
+	if savesOrigins {
 		c.origins, s.hasUnsavedOrigins = s.encodeOrigins(), false
 	}
 	running, sink := make(chan *commit, 1), s.scans.sink
@@ -253,6 +256,9 @@ func (s *mqttSession) startCommit(ctx context.Context) {
 func (s *mqttSession) finishCommit(c *commit) error {
 	s.running, s.next.err = nil, c.err
 	if c.storeErr != nil {
+		if c.origins != nil {
+			s.hasUnsavedOrigins, s.originsFailedAt = true, time.Now()
+		}
 		s.scans.warn(deadLetterWarning, "cannot keep all invalid messages and the channels' topics on disk", c.storeErr)
 	}
 	return c.err

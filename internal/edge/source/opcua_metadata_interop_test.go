@@ -4,16 +4,11 @@ package source
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
-
-func (r *Recorder) hasSample(name, text string) bool {
-	return slices.ContainsFunc(r.getSamples(name), func(s sample) bool { return s.text == text })
-}
 
 func TestOPCUAUnitIsComparedByItsID(t *testing.T) {
 	options, _ := startFaultyOPCUAServer(t, `{"name": "a", "value": 1, "unit": "kilowatt", "unitName": "Kilowatt"}`,

@@ -187,6 +187,10 @@ func (r *Recorder) waitForValue(t *testing.T, name, expected string) {
 	r.WaitUntil(t, name+" = "+expected, func() bool { return r.getLatest(name).text == expected })
 }
 
+func (r *Recorder) hasSample(name, text string) bool {
+	return slices.ContainsFunc(r.getSamples(name), func(s sample) bool { return s.text == text })
+}
+
 func (r *Recorder) checkSamples(t *testing.T, name string, expected ...sample) {
 	t.Helper()
 	if actual := r.getSamples(name); !slices.Equal(actual, expected) {

@@ -77,6 +77,7 @@ type Decoder struct {
 
 	conventions
 	qualities qualityFormat
+	ids       idTracker
 	// assumedMark is the table.NumberFormat.AssumedMark of the records that allow one. It is 0 during a look-ahead.
 	assumedMark byte
 	// hasMark holds the decimal marks that any payload of DecodeMessage has shown.
@@ -179,6 +180,8 @@ type rawRecord struct {
 	arrival time.Time
 	// allowsAssumedMark holds for JSON and between commas or spaces, where thousands separators are unusual.
 	allowsAssumedMark bool
+	// hasFurtherID means that its id, which may name a machine, is not its channel's first.
+	hasFurtherID bool
 	// unused holds the fields to report as ignored. markUsed removes those that are read.
 	unused []unusedField
 }
@@ -229,7 +232,8 @@ func (d *Decoder) reportUnused(r *rawRecord) {
 func (d *Decoder) countDecisions() int {
 	count := len(d.times.hasTimeOfDay) + len(d.qualities.isOPCDAField)
 	for _, isDecided := range []bool{
-		d.numbers.IsDecided(), d.times.dates.IsDecided(), d.times.numberKind.isDecided(),
+		d.numbers.IsDecided(), d.times.dates.IsDecided(), d.times.numberKind.isDecided(), d.ids.isRowNumber,
+		d.ids.hasSeveralTimes,
 	} {
 		if isDecided {
 			count++
@@ -243,10 +247,13 @@ func (d *Decoder) countDecisions() int {
 func (d *Decoder) decode(r *rawRecord) ([]Sample, error) {
 	decisionCount := d.countDecisions()
 	samples, times, err := d.parseFields(r)
-	if isAmbiguous(err) && d.countDecisions() > decisionCount {
+	switch {
+	case isAmbiguous(err) && d.countDecisions() > decisionCount:
 		return d.decode(r)
-	} else if err != nil {
+	case err != nil:
 		return nil, err
+	case r.hasFurtherID && d.ids.isUndecided():
+		return nil, errUndecidedID
 	}
 	d.reportUnused(r)
 	for s, t := range times {
@@ -386,7 +393,7 @@ func (d *Decoder) DecodeMessage(name string, payload []byte, arrival time.Time, 
 		d.conventionsByName[name] = d.conventions
 	}
 	d.hasMark[d.numbers.GetDecimalMark()] = true
-	d.conventions, d.assumedMark, d.qualities.assumesOPCUA = initial, 0, false
+	d.conventions, d.assumedMark, d.qualities.assumesOPCUA, d.ids.assumesRowNumbers = initial, 0, false, false
 	return records
 }
 

@@ -28,6 +28,8 @@ type header struct {
 	unused []unusedField
 	// timeColumn is the first column with the name of a time, or -1.
 	timeColumn int
+	// idColumn is the result of findIDColumn.
+	idColumn int
 	// timeUnit is what a row of units states for timeColumn, or 0.
 	timeUnit time.Duration
 	// units holds, by column, the members of unitFamilies that rows of units have stated.
@@ -142,6 +144,7 @@ func (d *Decoder) newHeader(columns []string) (*header, error) {
 		columnByChannel[b.channel] = b.field
 	}
 	d.assignOtherColumns(h, columnByChannel)
+	h.idColumn = d.findIDColumn(h)
 	for _, index := range h.unbound {
 		f := &h.fields[index]
 		if !utf8.ValidString(f.name) && len(h.bindings) < len(d.addresses.selection) {

@@ -100,7 +100,10 @@ func (s *Stream) Resume(decoder *Decoder, emit func(Record) error) error {
 		decoder.times.dates = previous.times.dates
 	}
 	decoder.times.statedLocation, decoder.times.sequences = previous.times.statedLocation, previous.times.sequences
-	decoder.qualities = previous.qualities
+	decoder.qualities, decoder.ids = previous.qualities, idTracker{
+		isRowNumber: previous.ids.isRowNumber, hasSeveralTimes: previous.ids.hasSeveralTimes,
+		assumesRowNumbers: previous.ids.assumesRowNumbers,
+	}
 	decoder.qualities.goodValues = decoder.format.GoodQuality
 	decoder.times.unknownZone, decoder.assumedMark = previous.times.unknownZone, previous.assumedMark
 	if decoder.format.TimeFormat == previous.format.TimeFormat &&
@@ -213,12 +216,13 @@ func (s *Stream) GetAmbiguity() error { return s.heldErr }
 func (s *Stream) IsLookingAhead() bool { return s.heldErr != nil && s.assumptionLine == 0 }
 
 // EndLookAhead reads 1.250 as a fraction in the held and all later records that allow it, until the input shows its
-// decimal mark. It reads the status code 0 as good likewise. It does nothing unless IsLookingAhead.
+// decimal mark. It reads the status code 0 as good likewise, and an id as a row number.
+// It does nothing unless IsLookingAhead.
 func (s *Stream) EndLookAhead() error {
 	if !s.IsLookingAhead() {
 		return nil
 	}
-	s.decoder.qualities.assumesOPCUA = true
+	s.decoder.qualities.assumesOPCUA, s.decoder.ids.assumesRowNumbers = true, true
 	if err := s.emitHeld(); err != nil || s.heldErr == nil {
 		return err
 	}
@@ -292,6 +296,9 @@ func (s *Stream) pushRow(row table.Row, last inputLine) error {
 	case row.Kind == table.TitleRow:
 		return s.pushTitle(line)
 	case row.Kind == table.HeaderRow:
+		if !s.isMessage {
+			s.decoder.ids.restartNumbering()
+		}
 		if err := s.startHeader(); err != nil {
 			return s.newError(row.Line, err)
 		}
@@ -360,6 +367,7 @@ func (s *Stream) pushRecord(r *rawRecord, line int, arrival time.Time) error {
 			return err
 		}
 	}
+	earlierCount = s.decoder.countDecisions()
 	isSelected, err := s.decoder.isSelected(r)
 	if isSelected && len(r.bindings) > 0 {
 		err = s.decoder.checkOrigins(r)
@@ -372,13 +380,17 @@ func (s *Stream) pushRecord(r *rawRecord, line int, arrival time.Time) error {
 		s.decoder.reportUnused(r)
 		return nil
 	}
-	s.held, s.hasMatch = append(s.held, r), true
-	if s.heldErr != nil {
-		decisionCount := s.decoder.countDecisions()
+	s.hasMatch = true
+	if err := s.decoder.checkID(r); err != nil && s.decoder.ignoresPossibleRoles {
+		return s.skipRecord(line, err) // An upgrade must not end the input.
+	} else if err != nil {
+		return s.newError(line, err)
+	}
+	if s.held = append(s.held, r); s.heldErr != nil {
 		if _, _, err := s.decoder.parseFields(r); errors.Is(err, table.ErrContradiction) {
 			return s.newError(line, err)
 		}
-		if s.decoder.countDecisions() == decisionCount {
+		if s.decoder.countDecisions() == earlierCount {
 			return nil
 		}
 	}

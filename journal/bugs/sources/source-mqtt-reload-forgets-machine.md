@@ -10,5 +10,4 @@
 
 **Test:** `TestReloadKeepsTheMachineOfAnMQTTChannel`.
 
-**Cost:** None. After a restart, the first machine is still taken, and each other one logged with the advice to set
-`filter`.
+**Cost:** None. `mqtt-origins.json` has since made it last across a restart.

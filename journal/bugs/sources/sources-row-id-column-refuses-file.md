@@ -6,6 +6,6 @@
 
 **Cause:** Each wide table's `id` counted as the name of a machine.
 
-**Fix:** That rule is undone. [The former bug](../../open/sources.md#a-tables-id-column) is open again.
+**Fix:** That rule is undone. The former bug has [another fix](table-id-column-mixes-machines.md).
 
 **Test:** `TestOrdinaryUnreadColumnRefusesNoRow`.
