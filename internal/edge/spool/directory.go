@@ -109,7 +109,11 @@ func (d *DiskDirectory) Overwrite(name string, data []byte, offset int64, isSync
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(data, offset)
+	if offset == 0 { // A test blocks a sync with a FIFO, which has no offsets.
+		_, err = file.Write(data)
+	} else {
+		_, err = file.WriteAt(data, offset)
+	}
 	if err == nil && isSynced {
 		err = file.Sync()
 	}
