@@ -25,3 +25,23 @@ func (d *deviceState) markReplacedSpool() {
 		}
 	}
 }
+
+// listInterruptedChannels returns the names of the channels whose next live sample follows an interruption.
+func (d *deviceState) listInterruptedChannels() (names []string) {
+	for index := 0; d.info != nil && index < len(d.info.Schema.Channels); index++ {
+		if source, column := d.locateStream(index); source.refusedColumns.Contains(uint64(column)) {
+			names = append(names, d.info.Schema.Channels[index].Name)
+		}
+	}
+	return names
+}
+
+// markInterruptedChannels restores the result of listInterruptedChannels under another channel list.
+func (d *deviceState) markInterruptedChannels(names []string) {
+	for _, name := range names {
+		if index, isListed := d.info.Schema.FindChannel(name); isListed {
+			target, column := d.locateStream(index)
+			target.refusedColumns.AddIndex(uint64(column))
+		}
+	}
+}

@@ -32,4 +32,16 @@ func TestFirstSampleOfAReplacedSpoolFollowsAnInterruption(t *testing.T) {
 	f.restoreSnapshot(f.takeSnapshot())
 	expect.Equal(t, "skips of the second spool", listSkips(second),
 		[]schema.Skip{schema.SkipInterruption, schema.SkipNone})
+
+	third := second.restart(t, channels)
+	third.register.InstallationID, third.register.BootCount = 9, 1
+	for f.register(third).Status != protocol.Accepted {
+		f.nowMs += 1000
+	}
+	third = third.restart(t, []schema.Channel{{Name: "brake", Interval: time.Hour}})
+	for f.register(third).Status != protocol.Accepted {
+		f.nowMs += 1000
+	}
+	expect.Equal(t, "skips of the third spool, after a change of its list", listSkips(third),
+		[]schema.Skip{schema.SkipInterruption, schema.SkipNone})
 }

@@ -6,6 +6,7 @@ import (
 
 	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/protocol/capability"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -238,7 +239,10 @@ func (i *ingester) acceptRegistration(device *deviceState, request registration,
 		if device.info != nil {
 			i.entry.replacedDevices = append(i.entry.replacedDevices, device.info)
 		}
-		device.replaceSchema(info)
+		interrupted := device.listInterruptedChannels()
+		if device.replaceSchema(info); i.capabilities.Has(capability.RoughLosses) {
+			device.markInterruptedChannels(interrupted)
+		}
 		device.startLegacyList()
 		i.bindAlarms(device, false)
 		i.entry.addSpareDecoders(device)
