@@ -15,7 +15,7 @@ In each case, two executions leave the same bytes on the device and on shore.
 | A replaced spool whose rows' times hold the samples of another run | A destroyed row lay between two of those samples, or elsewhere in its extent (`TestStatementOmitsTheTimesWithinAnExtent`). | `lost`, `uncertain`, between all of them |
 | A replaced spool with a row whose channel list shore has only as a hash | The list had the channel, or another one in its place. Accepting a registration only after all its lists would delay live data, and a spool can have dropped them. | `lost`, `uncertain`, on every channel |
 | A restore, and a device that has not returned | It sent rows after the backup, or had stopped. | `uncertain`, and `lost` once it is removed |
-| A damaged row | It had a sample of a slow channel, or none. | `lost` on all channels of the lane |
+| A damaged row | It had a sample of a slow channel, or none. | `lost` on all channels of the lane; `uncertain` where an interval shows that no sample was due |
 | Two copies of a disk that both ran, one without reaching shore | Either ran first, with a clock that was wrong by the difference. | Evaluated in the order of arrival, with marked repeats if the timestamps contradict that |
 | A device's disk is replaced before shore has heard of it, or together with all twins' disks | The former disk had rows, or did not exist. | `no_data`, `uncertain` |
 | A source whose clock leads, and that delivers late by as much | Its clock is right and it delivers at once. Charging the greatest lead seen would keep a repaired clock stale. | The age of its timestamp |
@@ -47,7 +47,7 @@ many failures per CPU second as the other random tests.
 | After a lost live row, refused readings of the same frame can be ordered too early, and so join another excursion, if their row has refused channels of one lane that were last accepted at different times. | A row stores only the least of those times. [Ordering by their own times](../bugs/alarms/refused-rows-after-lost-live-row-repeat-alarm.md) missed alarms. |
 | A channel is an unknown stream if the spool has dropped every row of the only lists that had it, and no twin has those. | Its name is on no disk. The read fails, and claims nothing. |
 | The estimated times of a start that never learned cluster time can lie among the samples of the start before it, and so can its `lost` gaps. | The estimate has only the next start as its limit. A lower limit would be wrong after cluster time has been set back. The samples are marked, and the gaps uncertain. |
-| If a run's first live frame overtakes the statement of the rows that it skips, those read as `no_data` until it arrives if they precede both the previous run's last timestamp and the minute before the frame. | Nothing else limits their times, and all gaps of the device would read as `pending` at each start. Waiting for the statement would delay live data by a round trip. |
+| If a run's first live frame overtakes the statement of the rows that it skips, those read as an uncertain `no_data` until it arrives if they precede both the previous run's last timestamp and the minute before the frame. | Nothing else limits their times, and all gaps of the device would read as `pending` at each start. Waiting for the statement would delay live data by a round trip. |
 | A `pending` gap is an upper bound under decimation. | Exact times would cost the bytes that decimation saves. |
 | A `lost` gap is wider than its rows, and uncertain, if a spool file has more than 16 runs of timestamps or the spool more than 64 unreported losses. | The device joins the closest extents. |
 | If damage takes both an accepted and a refused row of an extent in which they alternate more than 8 times, an uncertain `lost` gap can lie between refused samples that lack nothing. | Each progress record has the extents, so their size is limited. |

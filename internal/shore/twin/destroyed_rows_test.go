@@ -147,7 +147,21 @@ func TestCrashOfAChannelThatJoinsALaneLeavesAnUncertainGap(t *testing.T) {
 	device = f.crashDevice(device, moved)
 	f.runLive(device.startSegment(schema.Low, false), 1000)
 	f.saveCheckpoint(device)
-	f.expectGaps("speed", f.nowMs, history.Gap{FromMs: startMs + 1150, ToMs: startMs + 10_000, IsUncertain: true})
+	f.expectGaps("speed", f.nowMs, history.Gap{FromMs: startMs + 901, ToMs: startMs + 10_000, IsUncertain: true})
+}
+
+// The second start ends before any of its rows has reached shore or the disk.
+func TestShortCrashAfterACleanStopIsAGapWithoutAnInterval(t *testing.T) {
+	f, channels := newFixture(t, Options{}), []schema.Channel{{Name: "speed", Priority: schema.High}}
+	device := f.addDevice("a", channels...)
+	f.runLive(device.startSegment(schema.High, false), 1000)
+	device = device.restart(t, channels)
+	f.register(device)
+	f.nowMs += 1000
+	device = f.crashDevice(device, channels)
+	f.runLive(device.startSegment(schema.High, false), 1000)
+	f.saveCheckpoint(device)
+	f.expectGaps("speed", startMs+2500, history.Gap{FromMs: startMs + 901, ToMs: startMs + 2000, IsUncertain: true})
 }
 
 func TestCrashOfAChannelThatLeavesALaneKeepsEarlierGapsCertain(t *testing.T) {

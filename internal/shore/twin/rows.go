@@ -143,6 +143,7 @@ func (w *worker) countRows(
 	}
 	frame.IsNominal = frame.IsComplete && parameters.Level == 0
 	frame.CountsSamples = w.ingester.capabilities.Has(capability.CompleteChannels)
+	frame.HasRoughLosses = w.ingester.capabilities.Has(capability.RoughLosses)
 	if len(w.rows.Times) == 0 {
 		end := device.ledger.GetLane(span.Priority).GetEnd()
 		frame.Range = position.Range{Start: end, End: end}

@@ -6,7 +6,7 @@
 
 **Cause:** The start had a provisional clock of its own, so the device could state only the time of the next row. Shore took that for the lower limit too, and the range was empty. The change of the channel list mattered only as a restart.
 
-**Fix:** Such a range reaches back to the previous run, or else by a second per row. Archiving it is part of the capability `rough-losses`.
+**Fix:** Such a range reaches back to the previous run, or else by a second. Archiving it is part of the capability `rough-losses`.
 
 **Tests:** `TestDamagedRowAtAChangeOfTheChannelListIsInALostGap`.
 

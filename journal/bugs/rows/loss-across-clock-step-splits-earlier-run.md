@@ -1,4 +1,4 @@
-# Rows that were lost across a clock step split the samples of earlier runs
+# Rows that were lost across a clock step split the samples of other runs
 
 **Found by:** the seeded simulation (seed 602662, in a few timings).
 

@@ -73,7 +73,8 @@ func (h *hole) interrupts(lastMs, nextMs int64, definition *Definition) bool {
 		return false
 	case h.reason == GapNoData:
 		// A longer distance is a gap anyway, but without an interval that starts too late for a reading before a crash.
-		isDueAtOnce := definition.intervalMs == 0 && h.isUncertain && h.minMs == lastMs+1
+		isDueAtOnce := definition.intervalMs == 0 && h.isUncertain && lastMs < h.minMs &&
+			h.minMs <= lastMs+sampleJitterMs
 		return (distanceMs <= definition.gapThresholdMs || isDueAtOnce) &&
 			h.hasDowntime(lastMs, nextMs, definition.intervalMs)
 	case h.isUncertain && h.endsAtSample && !endsBetween:

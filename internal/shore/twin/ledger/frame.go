@@ -19,8 +19,18 @@ type Frame struct {
 	Parameters *schema.Parameters
 	Rows       *schema.RowTable
 	Tags       []protocol.RowTag
-	// CountsSamples means that capability.CompleteChannels is active.
-	CountsSamples bool
+	// CountsSamples means that capability.CompleteChannels is active, and HasRoughLosses capability.RoughLosses.
+	CountsSamples, HasRoughLosses bool
+}
+
+// hasTwoSamples reports whether any channel has several accepted samples in the frame.
+func (f *Frame) hasTwoSamples() bool {
+	for column := range f.Rows.Width {
+		if f.findTime(column, false) != f.findTime(column, true) {
+			return true
+		}
+	}
+	return false
 }
 
 // hasEveryRow reports whether the frame has a sample of column for each row of its range. It must have no resumed ones.
@@ -99,7 +109,8 @@ func (l *Ledger) AddFrame(frame *Frame) {
 	}
 	if frame.IsBackfill || !frame.Parameters.Decimated && !frame.Parameters.Rows.LacksSamples {
 		target.missing = slices.Delete(target.missing, first, end)
-	} else if first > 0 && first < end && r.canJoin(&target.missing[first-1], &target.missing[first]) {
+	} else if first > 0 && first < end && r.canJoin(&target.missing[first-1], &target.missing[first]) &&
+		(!frame.HasRoughLosses || target.missing[first-1].isJoined == target.missing[first].isJoined) {
 		target.joinMissing(first - 1)
 	}
 	if frame.IsBackfill {
@@ -190,6 +201,8 @@ func (l *lane) addLiveFrame(frame *Frame, first, end int, newestMs int64) {
 			!isOwn && !followsSkip && m.Start >= l.end && len(parameters.Omissions.Channels) > 0
 		if isOwn && parameters.Decimated && !followsSkip {
 			m.frameMs = max(newestMs-cmp.Or(sent.getNewestMs(), frame.Rows.Times[0]), 1)
+		} else if isOwn && parameters.Decimated && frame.HasRoughLosses && frame.hasTwoSamples() {
+			m.isJoined = true
 		}
 		lastEnd := frame.Start.Index
 		if parameters.Decimated {

@@ -69,7 +69,9 @@ type channelRows struct {
 	lane *lane
 	// index is the channel's index in the channel list of the rows, or -1 if that list is unknown.
 	index int
-	limit interval
+	// isIrregular means that the channel has no Interval in that list.
+	isIrregular bool
+	limit       interval
 	// nextRunMs is the first known time of the runs after run, and nextLaneMs that of the lane in them. Either can be
 	// 0.
 	nextRunMs, nextLaneMs int64
@@ -108,6 +110,7 @@ func (l *Ledger) appendTimes(
 	}
 	if list != nil {
 		c.index, isInLane = findLaneChannel(list, id.priority, name)
+		c.isIrregular = isInLane && list.Channels[c.index].Interval == 0
 		// The unknown rows at the end of a run can have another list, and so a channel that this one lacks.
 		_, isListed := list.FindChannel(name)
 		if !isInLane && (isListed || !hasUnknownEnd || id.priority != schema.High) {
@@ -224,7 +227,7 @@ func (c *channelRows) appendStatedTimes(dst []history.MissingTimes, extent *prot
 	if rows.Count() == 0 || c.index >= 0 && len(extent.Channels) > 0 && !extent.Channels.Contains(uint64(c.index)) {
 		return dst
 	}
-	if c.hasRoughLosses && extent.IsUncertain && extent.IsLost && !extent.IsRefused {
+	if c.hasRoughLosses && extent.IsUncertain && !extent.IsRefused {
 		dst = c.appendRoughLoss(dst, extent, rows, times)
 	} else {
 		dst = c.appendExtentTimes(dst, extent, rows, times)
@@ -316,11 +319,11 @@ func (c *channelRows) appendImpliedTimes(dst []history.MissingTimes) []history.M
 		// The device sends a statement with such a frame, which can overtake it.
 		times.FirstMs = min(c.estimateFirstTime(), times.LastMs)
 		if unstated[0].Start < c.run.keptEnd {
-			// A source that catches up can have written any time since the previous run.
+			// A source that catches up can have written any time since the previous run, and an import any earlier one.
 			dst = append(dst, history.MissingTimes{
 				FirstMs: min(times.FirstMs-history.MaxChannelDelayMs, c.previousRunMs+1), LastMs: times.FirstMs,
 				HasAcceptedSamples: true,
-			})
+			}, history.MissingTimes{FirstMs: 1, LastMs: times.FirstMs, IsUncertain: true, IsLabel: true})
 		} else {
 			// No statement will replace the estimate, which can include the samples of other runs.
 			times.HasAcceptedSamples = true
@@ -423,6 +426,10 @@ func (c *channelRows) appendEndTimes(dst, known []history.MissingTimes) []histor
 	if c.nextRunMs > times.FirstMs {
 		// A sample before the next run is of another one, and tells nothing about the end of this one.
 		times.LastMs, times.EndsAtSample, times.IsBetweenSamples = c.nextRunMs-1, false, true
+		// The run can have had a sample at any time, although the distance of those around it is no gap.
+		if c.hasRoughLosses && c.isIrregular && c.limit.afterMs == 0 && lastMs != 0 {
+			times.IsLabel = false
+		}
 	} else if c.nextRunMs == 0 {
 		downtime.LastMs = times.LastMs
 	}

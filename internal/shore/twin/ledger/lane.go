@@ -41,7 +41,7 @@ type missingRows struct {
 	hasOmissions bool
 	// isPassed means that a live frame has stated each channel's last sample before End.
 	isPassed bool
-	// isJoined means that a capacity has made it include delivered rows.
+	// isJoined means that it can include delivered rows, because of a capacity or a decimated frame after a skip.
 	isJoined bool
 	// isArchived means that the Store has the times that follow the run's last known row.
 	isArchived bool

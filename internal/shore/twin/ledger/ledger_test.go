@@ -279,6 +279,74 @@ func TestDamagedRowsAcrossAClockStepSplitNoSamplesOfAnEarlierRun(t *testing.T) {
 	expect.Equal(t, "whether the first run has uncertain gaps", isSplit, false)
 }
 
+// The first frame of run 2 overtakes the statement of the rows that it skips, which can be an import of any time.
+func TestEarlierGapsAreUncertainUntilSkippedRowsAreStated(t *testing.T) {
+	const lastMs = modelStartMs + 3_600_000
+	var l Ledger
+	lists := []protocol.RunList{{SchemaHash: modelList.Hash}}
+	start, _ := l.AddRegistration(&protocol.Register{Runs: []protocol.Run{
+		{ID: 1, Number: 1, Lists: lists}, {ID: 2, ParentID: 1, Number: 2, FirstIndex: 2, Lists: lists},
+	}}, lastMs+9000)
+	addRow := func(row position.Position, timeMs int64, skip schema.Skip) {
+		l.AddFrame(&Frame{
+			Frame:  position.Frame{Range: position.Range{Start: row, End: row.WithIndex(row.Index + 1)}},
+			Schema: modelList, Parameters: &schema.Parameters{Skip: skip}, Rows: newHighRow(timeMs),
+		})
+	}
+	addRow(l.Locate(start, protocol.RowPosition{BootCount: 1}), modelStartMs, schema.SkipNone)
+	addRow(l.Locate(start, protocol.RowPosition{BootCount: 1, Index: 1}), lastMs, schema.SkipNone)
+	addRow(start.WithIndex(50), lastMs+9000, schema.SkipInterruption)
+	isUncertain := func() bool {
+		return findGap(history.ListGaps(&modelList.Channels[0], []int64{modelStartMs, lastMs, lastMs + 9000},
+			l.ListMissingTimes("fast", Lists{modelList.Hash: modelList})), modelStartMs+60_000).IsUncertain
+	}
+	expect.Equal(t, "whether the gap is uncertain before the statement", isUncertain(), true)
+	l.AddExtents(start, &protocol.Extents{Rows: rangeset.Range{Start: 2, End: 50}, List: []protocol.Extent{
+		{Start: 2, Ends: [3]uint64{50}, MinMs: lastMs + 1000, MaxMs: lastMs + 8000},
+	}})
+	expect.Equal(t, "whether it is uncertain afterwards", isUncertain(), false)
+}
+
+// Damage has taken row 3, which follows a refused one. The device has only the times of the accepted rows around it.
+func TestUnknownRowCanContinueTheRefusedRowsBeforeIt(t *testing.T) {
+	for isLost, reason := range map[bool]history.GapReason{false: history.GapPending, true: history.GapLost} {
+		var l Ledger
+		start, _ := l.AddRegistration(&protocol.Register{Runs: []protocol.Run{
+			{ID: 1, Number: 1, Lists: []protocol.RunList{{SchemaHash: modelList.Hash}}},
+		}}, 1000)
+		l.AddExtents(start, &protocol.Extents{Rows: rangeset.Range{End: 4}, List: []protocol.Extent{
+			{Start: 2, Ends: [3]uint64{3}, MinMs: 3000, MaxMs: 3000, IsRefused: true},
+			{Start: 3, Ends: [3]uint64{4}, MinMs: 9000, MaxMs: 20_000, IsUncertain: true, IsLost: isLost},
+		}})
+		gaps := history.ListGaps(&modelList.Channels[0], []int64{1000, 9000, 20_000},
+			l.ListMissingTimes("fast", Lists{modelList.Hash: modelList}))
+		expect.Equal(t, "reason after the refused row", findGap(gaps, 3800).Reason, reason)
+	}
+}
+
+// The frame follows a skip, and has the first channel's samples of rows 10 and 11. The spool then drops its rows.
+func TestLossWithinADecimatedFrameAfterASkipIsUncertain(t *testing.T) {
+	var l Ledger
+	start, _ := l.AddRegistration(&protocol.Register{Runs: []protocol.Run{
+		{ID: 1, Number: 1, Lists: []protocol.RunList{{SchemaHash: modelList.Hash}}},
+	}}, 1000)
+	rows := newHighRow(2000)
+	qualities, _ := rows.AppendRow(2010)
+	qualities[0] = schema.Good
+	l.AddFrame(&Frame{
+		Frame:  position.Frame{Range: position.Range{Start: start.WithIndex(10), End: start.WithIndex(13)}},
+		Schema: modelList, Parameters: &schema.Parameters{Skip: schema.SkipInterruption, Decimated: true}, Rows: rows,
+		HasRoughLosses: true,
+	})
+	l.AddExtents(start, &protocol.Extents{List: []protocol.Extent{
+		{Ends: [3]uint64{13}, MinMs: 1000, MaxMs: 2020, IsLost: true},
+	}})
+	gaps := history.ListGaps(&schema.Channel{}, []int64{999, 2000, 2010},
+		l.ListMissingTimes("fast", Lists{modelList.Hash: modelList}))
+	expect.Equal(t, "whether the skipped and the decimated rows are uncertain",
+		[]bool{findGap(gaps, 1500).IsUncertain, findGap(gaps, 2005).IsUncertain}, []bool{false, true})
+}
+
 // newHighRow returns a row of the high lane of modelList with a sample of its first channel.
 func newHighRow(timeMs int64) *schema.RowTable {
 	rows := &schema.RowTable{Width: len(modelList.Lanes[schema.High].Channels)}

@@ -6,27 +6,41 @@ import (
 	"twinsync.example/twinsync/internal/shore/twin/history"
 )
 
-// appendRoughLoss appends times for the lost rows of an uncertain extent of accepted samples. The device can know only
-// the timestamps of their neighbours, which are normally within protocol.MaxExtentDistanceMs per row.
+// appendRoughLoss appends times for rows of an uncertain extent of accepted samples. After damage, the device knows
+// only the timestamps of their neighbours, which are normally within protocol.MaxExtentDistanceMs per row.
 func (c *channelRows) appendRoughLoss(
 	dst []history.MissingTimes, extent *protocol.Extent, rows rangeset.Range, times history.MissingTimes,
 ) []history.MissingTimes {
-	spanMs := int64(min(rows.Count(), maxRoughRowCount)) * protocol.MaxExtentDistanceMs
-	if c.lacksLowerLimit(extent, rows) {
+	const distanceMs = protocol.MaxExtentDistanceMs
+	if extent.IsLost && c.lacksLowerLimit(extent, rows) {
 		earlier := history.MissingTimes{
 			FirstMs: c.previousRunMs + 1, LastMs: extent.MinMs - 1, HasAcceptedSamples: true,
 		}
 		if c.previousRunMs == 0 || earlier.FirstMs > earlier.LastMs {
-			earlier.FirstMs = extent.MinMs - spanMs
+			earlier.FirstMs = extent.MinMs - distanceMs
 		}
 		dst = c.appendExtentTimes(dst, extent, rows, earlier)
 	}
+	// The device assumes accepted samples, but the rows can also continue the refused ones next to them.
+	for index := range c.lane.extents {
+		if refused := &c.lane.extents[index]; refused.IsRefused && refused.GetRows().End == rows.Start {
+			dst = c.appendExtentTimes(dst, extent, rows, history.MissingTimes{
+				FirstMs: refused.MaxMs + 1, LastMs: refused.MaxMs + distanceMs, HasAcceptedSamples: true,
+			})
+		} else if refused.IsRefused && refused.Start == rows.End {
+			dst = c.appendExtentTimes(dst, extent, rows, history.MissingTimes{
+				FirstMs: refused.MinMs - distanceMs, LastMs: refused.MinMs - 1, HasAcceptedSamples: true,
+			})
+		}
+	}
+	spanMs := int64(min(rows.Count(), maxRoughRowCount)) * distanceMs
 	first, middle, last := times, times, times
 	middle.FirstMs, middle.LastMs = times.FirstMs+spanMs, times.LastMs-spanMs
-	if middle.FirstMs > min(middle.LastMs, c.previousRunMs) {
+	hasOtherRun := middle.FirstMs <= c.previousRunMs || c.nextRunMs != 0 && c.nextRunMs <= middle.LastMs
+	if !extent.IsLost || !hasOtherRun || middle.FirstMs > middle.LastMs {
 		return c.appendExtentTimes(dst, extent, rows, times)
 	}
-	// The timestamps step across those of earlier runs, whose regular samples then lack nothing.
+	// The timestamps step across those of other runs, whose regular samples then lack nothing.
 	first.LastMs, middle.HasAcceptedSamples, last.FirstMs = middle.FirstMs-1, true, middle.LastMs+1
 	for _, part := range []history.MissingTimes{first, middle, last} {
 		dst = c.appendExtentTimes(dst, extent, rows, part)
