@@ -172,10 +172,9 @@ func (g *Gateway) isLinkUp() bool {
 func (s *replicaSession) maintain(ctx context.Context) {
 	ticker := time.NewTicker(redialCheckInterval)
 	defer ticker.Stop()
-	// The first dial is unconditional: any configured node can say where the site is now.
-	for isFirst := true; ; {
+	// The first attempt needs no listing: any configured node can say where the site is now.
+	for isFirst := true; ; isFirst = false {
 		if (isFirst || s.needsDial() && !s.stopIfUnlisted(ctx)) && s.takeDialPermit(ctx) {
-			isFirst = false
 			s.dial(ctx, ticker.C)
 		}
 		s.reportTime()

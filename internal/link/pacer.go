@@ -24,4 +24,9 @@ func (p *Pacer) Refill(now time.Duration, rate float64) {
 func (p *Pacer) CanSend() bool { return p.tokens > 0 }
 
 // Charge takes the tokens for size bytes.
-func (p *Pacer) Charge(size int) { p.tokens = max(p.tokens-float64(size), -maxDebt) }
+func (p *Pacer) Charge(size int) { p.ChargeUpTo(size, maxDebt) }
+
+// ChargeUpTo is Charge with another limit of the debt that it adds to, in bytes.
+func (p *Pacer) ChargeUpTo(size, debtLimit int) {
+	p.tokens = min(max(p.tokens-float64(size), -float64(debtLimit)), p.tokens)
+}

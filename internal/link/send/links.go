@@ -112,10 +112,17 @@ func (s *Sender) IsPathSilent(now time.Duration, index int) bool {
 	return !s.paths[index].isConnected || s.paths[index].isSilent(now)
 }
 
+// maxHandshakeDebt covers the handshakes of two gateways with three replicas.
+const maxHandshakeDebt = 2 * 3 * HandshakeSize
+
 // ChargeHandshakes takes size bytes, which handshakes have sent on a link, from its pacer. On a full link their queue
 // would otherwise look like a fade. The other gateway dials the same replicas, so they count twice.
 func (s *Sender) ChargeHandshakes(linkName string, size int) {
-	findLink(s.links, linkName).pacer.Charge(2 * size)
+	if pacer := &findLink(s.links, linkName).pacer; s.deviceCount > 0 {
+		pacer.ChargeUpTo(2*size, maxHandshakeDebt)
+	} else {
+		pacer.Charge(2 * size)
+	}
 }
 
 // ChargeBudget counts size bytes that crossed a link, other than those of the Sender's own datagrams.

@@ -84,6 +84,8 @@ type path struct {
 	connectionCount int
 	// dialTime is that of the last handshake, and firstDialTime that of the first since the replica last answered.
 	dialTime, firstDialTime time.Duration
+	// isDialDeferred means that its first handshake waits for a standbyTurn.
+	isDialDeferred bool
 	// greetingEnd is greetingTime after the connection's first probe, or 0.
 	greetingEnd time.Duration
 	// lastLoss is the last packet that was declared lost.

@@ -166,14 +166,22 @@ func (u *uplink) sendTestPacket(now time.Duration, transmit Transmit) {
 	}
 }
 
-// TakeDialPermit reports whether a handshake may start on the path with index, and if so counts it. A handshake costs
-// as much as 20 probes, so they are rare on a link with a budget that is idle or has long failed.
+// TakeDialPermit reports whether a handshake may start on the path with index, and if so counts it.
 func (s *Sender) TakeDialPermit(now time.Duration, index int) bool {
 	item := s.paths[index]
-	u := item.uplink
-	if !u.hasBudget() {
-		return true
+	u, isFirst := item.uplink, item.dialTime == 0 && !item.isConnected
+	item.isDialDeferred = isFirst && !u.hasTurn(now)
+	if item.isDialDeferred || u.hasBudget() && !u.takeBudgetPermit(now, item) {
+		return false
 	}
+	if item.dialTime = now; isFirst {
+		u.startTurn(now, HandshakeSize)
+	}
+	return true
+}
+
+// takeBudgetPermit makes handshakes, which cost as much as 20 probes, rare on a link that is idle or has long failed.
+func (u *uplink) takeBudgetPermit(now time.Duration, item *path) bool {
 	if u.isBudgetSpent() || !u.hasRation(now) || u.awaitsTotal(now) {
 		return false
 	}
@@ -193,6 +201,5 @@ func (s *Sender) TakeDialPermit(now time.Duration, index int) bool {
 	if item.dialTime == 0 && !u.hasAnswered {
 		u.expectationTime = max(u.expectationTime, now+startupTimeout)
 	}
-	item.dialTime = now
 	return true
 }

@@ -37,13 +37,14 @@ func (b *packetBuilder) addBlock(sent *sentBlock) {
 // sendMTUProbe sends padding of the size that path MTU discovery wants to test, if any.
 func (u *uplink) sendMTUProbe(now time.Duration, transmit Transmit) {
 	if !u.primary.isConnected || u.primary.isSilent(now) || !u.pacer.CanSend() || !u.canSpend(now) ||
-		u.hasBudget() && u.sender.deviceCount == 0 {
+		u.hasBudget() && u.sender.deviceCount == 0 || !u.mayProbeMTU(now) {
 		return
 	}
 	if size := u.mtu.takeProbeSize(now); size > 0 {
 		packet := u.startPacket(now, u.primary)
 		packet.data, packet.isMTUProbe = link.AppendPadding(packet.data, size), true
 		u.counters.Optional += int64(size + link.PacketOverhead)
+		u.startTurn(now, size+link.PacketOverhead)
 		u.sendPacket(now, packet, transmit)
 	}
 }

@@ -33,6 +33,7 @@ type uplink struct {
 	counters     Counters
 	parity       parityEncoder
 	meter        usageMeter
+	turn         standbyTurn
 	linkHealth
 	assistance
 	delayEvidence
@@ -53,7 +54,7 @@ func newUplink(sender *Sender, options LinkOptions) *uplink {
 	u := &uplink{sender: sender, options: options, progressTime: -outageTimeout, blockSendTime: -assistanceMemory}
 	u.estimator, u.mtu = capacity.NewEstimator(0), newMTUDiscovery()
 	u.primary = u.newPlaceholderPath()
-	u.downloadRate.share = initialDownloadShare
+	u.downloadRate.share, u.turn.endTime = initialDownloadShare, -maxTurnCredit
 	return u
 }
 
@@ -69,8 +70,13 @@ func (u *uplink) setOptions(options LinkOptions) {
 		u.meter.restartSession()
 	}
 	u.options = options
-	rate := float64(options.RateKbps) * bytesPerKilobit
-	u.estimator.SetCeiling(max(min(rate*utilization, rate-standbyRate), rate/2))
+	u.estimator.SetCeiling(u.getCeiling())
+}
+
+// getCeiling returns the bytes per second that the gateways with devices may send.
+func (u *uplink) getCeiling() float64 {
+	rate := float64(u.options.RateKbps) * bytesPerKilobit
+	return max(min(rate*utilization, rate-standbyRate), rate/2)
 }
 
 func (u *uplink) addPath(item *path) {
