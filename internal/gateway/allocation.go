@@ -48,7 +48,7 @@ func (c *Core) reallocate(now time.Duration) {
 	queueTime := time.Duration(c.getQueueLimit() / c.sender.GetCapacity() * float64(time.Second))
 	input := &c.allocatorInput
 	*input = allocator.Input{
-		Rate: c.getPayloadRate(), ChunkOverhead: send.ChunkOverhead,
+		Rate: c.keepalives.getLaneRate(now, c.getPayloadRate()), ChunkOverhead: send.ChunkOverhead,
 		IsFaded: c.sender.IsFaded(), LossRate: c.sender.GetLossRate(),
 		TransitTime: c.sender.GetTransitTime() + queueTime, RepairTime: c.sender.GetRepairTime(),
 		SizeError: c.requester.sizeMeter.getError(), HighSizeError: c.requester.highSizeMeter.getError(),

@@ -76,6 +76,7 @@ type Core struct {
 	requester      requester
 	oneWay         oneWayRequester
 	tickMeter      tickMeter
+	keepalives     keepaliveMeter
 	burst          highBurst
 	setback        timeSetback
 	models         []*cachedModel

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -146,6 +147,8 @@ func (d *device) handleFrame(now time.Duration, frame *lan.Frame) error {
 			item.channelCount = d.getChannelCount(frame)
 		}
 		d.core.backfillMeter.recordFrame(frame, item.channelCount)
+	case bytes.Equal(frame.Payload, keepalivePayload):
+		d.core.keepalives.recordKeepalive(now)
 	case protocol.IsSchemaUpload(frame.Payload):
 		// Shore accepts none of the queued registrations without their schema, and their devices would repeat them.
 		item.flow.Expedite()

@@ -75,3 +75,18 @@ func TestHandshakesOfBothGatewaysDelayOtherPackets(t *testing.T) {
 		t.Errorf("the window has %d bytes, expected at most %d", size, maxWindowBytes)
 	}
 }
+
+// After a restart of all twins, the other gateway can have connected and resumed first.
+func TestRedialsOfAStandbyExceedTheRateByAtMostOneHandshake(t *testing.T) {
+	t.Parallel()
+	s := newFullSite(t)
+	s.addGateway(schema.DefaultLagLimits(), 0)
+	standby, permitCount := s.cores[1], 0
+	s.run(time.Minute)
+	for index := range linksim.ReplicaCount {
+		if standby.TakeDialPermit(s.now, index) {
+			permitCount++
+		}
+	}
+	expect.Failure(t, permitCount > 1, "the standby starts %d handshakes at once on a full link", permitCount)
+}

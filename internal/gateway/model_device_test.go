@@ -35,6 +35,8 @@ type testDevice struct {
 	lanes      [schema.PriorityCount]testLane
 	refusal    string
 	hasPending bool
+	// isIdle means that the device writes no rows.
+	isIdle bool
 	// phaseOffset delays the rows, in ticks.
 	phaseOffset int
 	// unreportedShare is the share of the rows of Normal and Low that the reports leave out.

@@ -81,3 +81,20 @@ func TestLongLagLimitOfOnePriorityKeepsTheOtherFresh(t *testing.T) {
 		}
 	}
 }
+
+func TestLagLimitOfADayDoesNotDelayRecovery(t *testing.T) {
+	t.Parallel()
+	limits := schema.DefaultLagLimits()
+	limits[schema.Low] = 24 * time.Hour
+	s := newTestSiteWithLimits(t, linkemu.Conditions{RateKbps: 128, DelayMs: 300}, limits, 1, 20)
+	s.sampleBits = 4.5
+	s.startBackfill()
+	for _, rateKbps := range []float64{20, 128} {
+		s.setLink(func(conditions *linkemu.Conditions) { conditions.RateKbps = rateKbps })
+		s.backfillBytes = 0
+		s.run(90 * time.Second)
+		expect.Equal(t, "is degraded", s.isDegraded(), rateKbps < 128)
+	}
+	expect.Equal(t, "backfill has resumed", s.backfillBytes > 0, true)
+	expect.Equal(t, "leases are allowed", s.cores[0].allocation.AllowsLeases, true)
+}

@@ -15,7 +15,8 @@ const (
 	offerRetryInterval = 10 * time.Second
 	// announcementTimeout ends the wait for a revision that a restore has lost. It spans several placements.
 	announcementTimeout = 20 * time.Second
-	// revisionFetchTimeout moves a download to the end of the queue, in case that its replica lacks the object.
+	// revisionFetchTimeout without a part of any object moves a download to the end of the queue, in case that its
+	// replica lacks the object.
 	revisionFetchTimeout = time.Minute
 	// Another device uploads a channel list if one has not applied it within listUploadTimeout. After
 	// maxListUploadCount devices, shore has to ask for it.
@@ -253,20 +254,23 @@ func (c *Core) prepareOffer(now time.Duration, name string, holder *revisionHold
 	return offer.Encode()
 }
 
-// fetchRevisionObject starts the download of name, unless one has started within revisionFetchTimeout.
+// fetchRevisionObject starts the download of name, unless one is running within revisionFetchTimeout.
 func (c *Core) fetchRevisionObject(now time.Duration, name string, handle func(data []byte)) {
 	r := &c.revisions
 	index := slices.IndexFunc(r.fetches, func(fetch revisionFetch) bool { return fetch.name == name })
+	fetch := c.sender.FetchObject
 	switch {
 	case index < 0:
+		// A revision can revoke a credential, so its first attempt precedes models.
 		index, r.fetches = len(r.fetches), append(r.fetches, revisionFetch{name: name})
-	case now < r.fetches[index].deadline:
+		fetch = c.sender.FetchUrgentObject
+	case now < max(r.fetches[index].deadline, c.sender.GetObjectPartTime()+revisionFetchTimeout):
 		return
 	default:
 		r.fetches[index].cancel()
 	}
-	// FetchObject fails only for a longer name.
-	r.fetches[index].cancel, _ = c.sender.FetchObject(name, func(data []byte) {
+	// It fails only for a longer name.
+	r.fetches[index].cancel, _ = fetch(name, func(data []byte) {
 		c.options.Logger.Info("downloaded a part of a revision", "object", name, "bytes", len(data))
 		handle(data)
 	})

@@ -233,7 +233,7 @@ func (s *testSite) run(duration time.Duration) {
 			s.t.Fatal(err)
 		}
 		for index, d := range s.devices {
-			isRowDue := (index+d.phaseOffset)%phaseCount == int(s.now/TickInterval)%phaseCount
+			isRowDue := !d.isIdle && (index+d.phaseOffset)%phaseCount == int(s.now/TickInterval)%phaseCount
 			if isRowDue {
 				s.sampleDevice(d)
 			}

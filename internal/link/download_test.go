@@ -169,6 +169,28 @@ func TestObjectArrivesThroughLossAndReplicaFailures(t *testing.T) {
 	}
 }
 
+// The model alone takes about 70 s.
+func TestUrgentObjectSuspendsAnother(t *testing.T) {
+	f := newFixture(t, linkemu.Conditions{RateKbps: 100, DelayMs: 300, LossPercent: 1}, 1)
+	expected := map[string][]byte{"model": f.drawBytes(400_000), "a": f.drawBytes(5000), "b": f.drawBytes(5000)}
+	f.shore.Demux.SetObjectSource(func(name string) ([]byte, bool) { return expected[name], true })
+	var names []string
+	newHandler := func(name string) func([]byte) {
+		return func(object []byte) {
+			expect.Equal(t, name+" is intact", bytes.Equal(object, expected[name]), true)
+			names = append(names, name)
+		}
+	}
+	expect.Must(f.sender.FetchObject("model", newHandler("model")))
+	f.run(40 * time.Second)
+	expect.Must(f.sender.FetchUrgentObject("a", newHandler("a")))
+	expect.Must(f.sender.FetchUrgentObject("b", newHandler("b")))
+	f.run(10 * time.Second)
+	expect.Equal(t, "objects after 50 s", names, []string{"a", "b"})
+	f.run(45 * time.Second)
+	expect.Equal(t, "objects after 95 s", names, []string{"a", "b", "model"})
+}
+
 // At half of the link's rate the object takes 36 s.
 func TestJitterDoesNotThrottleAnObject(t *testing.T) {
 	var slowSeeds []uint64

@@ -33,6 +33,7 @@ of delay and 1% loss. Lag is the worst of any `high` stream.
 
 | Test | Cause | Tried |
 | --- | --- | --- |
+| `TestRedialsOfAStandbyExceedTheRateByAtMostOneHandshake` | After a restart of all twins, both gateways dial at once: 70 kbps for 10 s on a link of 64 with 600 ms each way. | [A larger debt of the pacer](../bugs/link/standby-exceeds-link-rate.md) gained 1 kbps. |
 | `TestCutToASmallBackupKeepsNormalAndLowFresh` | Frames that were encoded for the primary link precede all newer ones. `normal` and `low` lag by 28 s, against under 10 s on a site that stays on the backup. | [New segments](../decisions/late-frames.md#what-it-does-not-fix) gave 21.5 s. Their keyframes alone exceed what the link carries in time. |
 
 ## Checked by a run
@@ -55,7 +56,5 @@ of delay and 1% loss. Lag is the worst of any `high` stream.
 ## Not investigated
 
 - The pause after a refused shared checksum, which is CPU time that the simulation does not model.
-- Two gateways exceeding a link's rate. A standby's handshakes and downloads of revisions add to what the other sends: 79 and 84 kbps
-  over 10 s on a backup of 69, in 2 of 3 runs of the black-box audit.
 - `high` is fresh and unflagged for 95.8% after a cut to a backup of 64 kbps, and a metered site of slow tags takes 10.0 kbps. The
   targets are 99% and 8 kbps. Neither was measured again after the changes to [the start](../decisions/real-process-rates.md).

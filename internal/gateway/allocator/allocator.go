@@ -188,7 +188,7 @@ func (p *plan) buildResult() Result {
 	chosen := p.chooseTier(isLinkShort)
 	// Leases raise demand, so they must not return as soon as their own end has made room.
 	if chosen.copyCount == 0 || p.input.ShoreLoad > link.StageDecimateLow.GetStart() {
-		p.leaseTime = p.now + p.getLongestLimit()
+		p.leaseTime = p.now + p.getHoldTime()
 	}
 	result.AllowsLeases = p.now >= p.leaseTime
 	if p.input.SavesBytes && !result.IsDegraded {

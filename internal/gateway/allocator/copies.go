@@ -20,7 +20,7 @@ func (p *plan) reserveCopies() float64 {
 		missProbability *= p.input.LossRate // The repair is in time unless it is lost too.
 	}
 	if missProbability > maxMissProbability {
-		p.copyEndTime = p.now + p.getLongestLimit()
+		p.copyEndTime = p.now + p.getHoldTime()
 	}
 	if p.now >= p.copyEndTime {
 		return 0

@@ -88,7 +88,7 @@ func (p *plan) getRestorableShare(restored schema.Priority, elapsed float64) flo
 	if shortest := p.horizons[len(p.horizons)-1]; p.limits[restored] <= shortest.limit {
 		interval = shortest.interval
 	}
-	return elapsed / (interval / 2)
+	return elapsed / (min(interval, maxHoldTime.Seconds()) / 2)
 }
 
 // getLoadAfter returns the load of item's goal after next.

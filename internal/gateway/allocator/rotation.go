@@ -21,13 +21,13 @@ func (p *plan) getTurnLength(lane *Lane) float64 {
 	return (p.now - lane.turnStart + time.Millisecond).Seconds()
 }
 
-// rotateShedLanes exchanges shed lanes for live ones of the same priority when both have had their turn of the
-// longest lag limit. A lane that displaces several stays shed as much longer.
+// rotateShedLanes exchanges shed lanes for live ones of the same priority when both have had their turn of
+// getHoldTime. A lane that displaces several stays shed as much longer.
 func (p *plan) rotateShedLanes() {
 	if p.stageCount == 0 || stages[p.stageCount-1].action != shed {
 		return
 	}
-	item, period := stages[p.stageCount-1], p.getLongestLimit().Seconds()
+	item, period := stages[p.stageCount-1], p.getHoldTime().Seconds()
 	live := slices.DeleteFunc(slices.Clone(p.listDegradations(item)), func(next change) bool {
 		return p.getTurnLength(next.lane) < period
 	})

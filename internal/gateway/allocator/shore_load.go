@@ -23,7 +23,7 @@ var (
 const (
 	// stageMargin is the hysteresis of a lane's step, as a share of a stage.
 	stageMargin = 0.1
-	// sheddingTurnCount is the number of longest lag limits in which every lane has one turn of being shed.
+	// sheddingTurnCount is the number of hold times in which every lane has one turn of being shed.
 	sheddingTurnCount = 4
 	// longestShoreShare is the tier.otherShare of a complete link.StageUseLagLimits.
 	longestShoreShare = 0.7
@@ -34,7 +34,7 @@ var shoreTier = tier{highShare: 0.15, otherShare: savingTier.otherShare}
 
 // followShoreLoad sets each lane's least step. A stage applies to the lanes whose Rank its progress has passed.
 func (p *plan) followShoreLoad() {
-	level, turn := p.input.ShoreLoad, p.now.Seconds()/(sheddingTurnCount*p.getLongestLimit().Seconds())
+	level, turn := p.input.ShoreLoad, p.now.Seconds()/(sheddingTurnCount*p.getHoldTime().Seconds())
 	isSelected := func(stage link.LoadStage, rank float64, wasSelected bool) bool {
 		progress := level.GetProgress(stage)
 		if wasSelected && progress > 0 {

@@ -154,3 +154,9 @@ func (p *plan) degrade() bool {
 }
 
 func (p *plan) getLongestLimit() time.Duration { return slices.Max(p.limits[:]) }
+
+// maxHoldTime keeps a lag limit of hours from delaying restoration, leases and the turns of shed lanes as long.
+const maxHoldTime = 30 * time.Second
+
+// getHoldTime returns how long a decision lasts that must not alternate with its own effect.
+func (p *plan) getHoldTime() time.Duration { return min(p.getLongestLimit(), maxHoldTime) }

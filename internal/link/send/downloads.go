@@ -12,23 +12,49 @@ import (
 type objectFetch struct {
 	name   string
 	handle func(object []byte)
+	// isUrgent holds for a prefix of the fetches. suspended has what the fetch had received when one overtook it.
+	isUrgent  bool
+	suspended download
 }
 
 // FetchObject downloads the object that receive.Demux.SetObjectSource has under name, from the
 // downlink's spare capacity, and passes it to handle within a later HandleDatagram. Objects are
 // fetched one after another, through outages and new sessions, until they arrive or cancel is called.
 func (s *Sender) FetchObject(name string, handle func(object []byte)) (cancel func(), err error) {
-	if len(name) > link.MaxObjectNameLength {
-		return nil, fmt.Errorf("object name of %d bytes exceeds the limit of %d", len(name), link.MaxObjectNameLength)
+	return s.addFetch(&objectFetch{name: name, handle: handle}, len(s.fetches))
+}
+
+// FetchUrgentObject is FetchObject, but precedes and suspends the downloads of FetchObject.
+func (s *Sender) FetchUrgentObject(name string, handle func(object []byte)) (cancel func(), err error) {
+	index := 0
+	for index < len(s.fetches) && s.fetches[index].isUrgent {
+		index++
 	}
-	fetch := &objectFetch{name, handle}
-	s.fetches = append(s.fetches, fetch)
+	return s.addFetch(&objectFetch{name: name, handle: handle, isUrgent: true}, index)
+}
+
+func (s *Sender) addFetch(fetch *objectFetch, index int) (cancel func(), err error) {
+	if length := len(fetch.name); length > link.MaxObjectNameLength {
+		return nil, fmt.Errorf("object name of %d bytes exceeds the limit of %d", length, link.MaxObjectNameLength)
+	}
+	fetch.suspended.kind = link.Object
+	if running := &s.downloads[link.Object]; index == 0 && len(s.fetches) > 0 {
+		running.source, running.id = nil, 0
+		s.fetches[0].suspended, *running = *running, fetch.suspended
+	}
+	s.fetches = slices.Insert(s.fetches, index, fetch)
 	return func() { s.removeFetch(fetch) }, nil
 }
+
+// GetObjectPartTime returns when a requested part of an object last arrived, or 0.
+func (s *Sender) GetObjectPartTime() time.Duration { return s.objectPartTime }
 
 func (s *Sender) removeFetch(fetch *objectFetch) {
 	if len(s.fetches) > 0 && s.fetches[0] == fetch {
 		s.downloads[link.Object] = download{kind: link.Object}
+		if len(s.fetches) > 1 {
+			s.downloads[link.Object], s.fetches[1].suspended = s.fetches[1].suspended, s.downloads[link.Object]
+		}
 	}
 	s.fetches = slices.DeleteFunc(s.fetches, func(other *objectFetch) bool { return other == fetch })
 }
@@ -122,6 +148,9 @@ func (s *Sender) handlePart(now time.Duration, source *path, datagram []byte) er
 		return nil
 	}
 	source.uplink.downloadRate.recordPart(now, len(datagram))
+	if part.Kind == link.Object {
+		s.objectPartTime = now
+	}
 	if err := d.addPart(now, part); err != nil {
 		return err
 	}

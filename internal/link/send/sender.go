@@ -99,6 +99,7 @@ type Sender struct {
 	downloadSource *path
 	lastDownloadID uint64
 	fetches        []*objectFetch
+	objectPartTime time.Duration
 
 	// savedReportCount had its value, or no report was expected, at reportProgressTime.
 	savedReportCount   uint64
