@@ -24,15 +24,20 @@ func (c *Core) abandonLateFrames(now time.Duration) {
 		if priority == schema.High {
 			backlog, maxBacklog = queued[schema.High], rate*limits[schema.High].Seconds()
 		}
-		if backlog <= maxBacklog/2 {
+		maxLaneBacklog := maxBacklog / 2
+		if len(c.devices) == 1 {
+			// Its lanes may use the whole buffer, as after a short outage.
+			maxLaneBacklog = maxBacklog
+		}
+		if backlog <= maxLaneBacklog {
 			continue
 		}
 		// A new segment of High would restart the other lanes too, so only its own size ends one.
 		isQueueLate := backlog > maxBacklog && priority != schema.High
 		for _, d := range c.devices {
 			item := &d.lanes[priority]
-			if size := item.getAvoidableBacklog(); size > maxBacklog/2 || size > 0 && isQueueLate {
-				item.IsOversized = size > maxBacklog/2
+			if size := item.getAvoidableBacklog(); size > maxLaneBacklog || size > 0 && isQueueLate {
+				item.IsOversized = size > maxLaneBacklog
 				item.flow.Abandon()
 				d.sendRejection(item.flow)
 			}

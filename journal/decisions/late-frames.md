@@ -16,7 +16,9 @@ the link into one lane's frames. A cut to a small backup leaves 20 s of it in th
 | **The gateway rejects the segment** | Chosen. It knows the real bytes and the real rate, and every released device already answers a rejection with its latest samples and backfill. |
 
 A segment is rejected if its waiting frames take more than half of the lag limit on the link. For a steady lane, such a frame is late in any case, because it also took
-that long to write. Its lane is shed too, or a lane that always exceeds the link would be rejected again and again, and never count as overdue.
+that long to write. A lane that would not fit at any step is shed too, or it would be rejected again and again, and never count as overdue.
+The first version shed every such lane. One that takes over half of the link then stayed shed for seconds after a pause, since restoration is gradual
+(`TestLargeLaneThatFitsIsNotShedAfterAPause`). A site's only device gets the whole limit.
 
 If `normal` and `low` together wait for more than the whole limit, as with several imports, smaller segments are rejected too. No segment is rejected for less than
 the largest likely keyframe, 12 bytes per channel and 160, since its successor could be rejected for ever.

@@ -52,6 +52,9 @@ was the first change's own doing: `high` now also waits for the last `low` frame
   1 s needs. It makes a row's list differ between its live frame and its spool, so it was not tried. In virtual time and without
   loss, a rollout is blind for 0 ms at a round trip of 1.0 s, 97 ms at 1.2 s and 679 ms at 1.6 s.
   `TestRolloutOfAHighBoundBlindsNobodyOnALongRoundTrip` is the expected failure.
+- Starting the new segment right behind the registration, with control served first, was built and undone. At 1.6 s, 20 turbines were blind for 679 ms as
+  before, and with 1% loss for 776 instead of 2,134. But 5 and 62 keyframes were decoded against the former list and rejected, and 7 at 0.6 s. A registration waits for the
+  list and for every lane's last frames, so the order of sending does not suffice. Shore would have to hold such keyframes back, in the replicated state.
 - A second revision within that wait interrupted the lane. A gateway now leaves a device 3 s after each new list.
 
 ## Rotation

@@ -34,6 +34,7 @@ of delay and 1% loss. Lag is the worst of any `high` stream.
 | Test | Cause | Tried |
 | --- | --- | --- |
 | `TestRedialsOfAStandbyExceedTheRateByAtMostOneHandshake` | After a restart of all twins, both gateways dial at once: 70 kbps for 10 s on a link of 64 with 600 ms each way. | [A larger debt of the pacer](../bugs/link/standby-exceeds-link-rate.md) gained 1 kbps. |
+| `TestRolloutOfAHighBoundBlindsNobodyOnALongRoundTrip` | A changed lane waits for shore to accept its list. | [Sending at once](../decisions/revisions.md#blind-time-of-a-changed-bound) got keyframes rejected, and was blind for as long. |
 | `TestCutToASmallBackupKeepsNormalAndLowFresh` | Frames that were encoded for the primary link precede all newer ones. `normal` and `low` lag by 28 s, against under 10 s on a site that stays on the backup. | [New segments](../decisions/late-frames.md#what-it-does-not-fix) gave 21.5 s. Their keyframes alone exceed what the link carries in time. |
 
 ## Checked by a run
@@ -44,6 +45,11 @@ of delay and 1% loss. Lag is the worst of any `high` stream.
 | A step from 360 to 45 kbps with an MTU of 576 cut the estimate to 13 kbps | 60 model devices, 8 seeds | Not reproduced. After 20 s the estimate was 44 to 48 kbps. `high` lagged by up to 1.9 to 5 s, and then had a 99th percentile of at most 1.7 s. Nominal bounds returned within 6 s of the link. |
 | The black-box audit reports an announcement that does not follow its predecessor | Its logs for seeds 5501 to 5503 | No bug. Both reports are the documented jump of the sequence after a restore. Neither concerns `decimate: no`. |
 | It reports a bound wider than announced for its time | The same logs, and seed 2202 with 16 devices | No bug. The printed values have their nominal bound. The checker takes the bound for 0 if a widening is announced before a stream's first value. |
+
+## Narrow links
+
+300 devices with 4 `high` and 4 `normal` channels faded to 16 kbps, once, on real processes. `high` was stale for 1% of the time, but `normal` for 43%, with 99% of it
+decimated and nothing shed. The reported demand was 5 to 7 kbps on a full link, so frames of about one byte still cost more than the allocator plans.
 
 ## From reading only
 

@@ -32,7 +32,7 @@ type Lane struct {
 	AllowsDecimation bool
 	// IsTrainingSource keeps a lane of Normal or Low at its nominal bounds while widening the others is enough.
 	IsTrainingSource bool
-	// IsOversized sheds the lane, whose frames were too large for the link. Allocate clears it.
+	// IsOversized means that the lane's frames were abandoned as too large for the link. Allocate clears it.
 	IsOversized bool
 	// SharedSize is the bytes that the link saves of each frame, from MinSharingInterval on.
 	SharedSize float64

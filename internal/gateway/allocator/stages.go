@@ -97,14 +97,18 @@ func (p *plan) isOverdue(last schema.Priority) bool {
 	return false
 }
 
-// shedOversizedLanes needs no trigger, because the frames that would have made a lane overdue have been abandoned.
+// shedOversizedLanes sheds those that would not fit at any step. It needs no trigger, because the frames that would
+// have made them overdue have been abandoned.
 func (p *plan) shedOversizedLanes() {
 	for priority := range schema.Priority(schema.PriorityCount) {
 		for _, lane := range p.input.Lanes[priority] {
-			if step := lane.Step; lane.IsOversized {
-				step.Shed, lane.IsOversized = true, false
+			if lane.IsOversized &&
+				!p.canTakeTurn(priority, change{lane: lane, step: p.getCheapestStep(priority, lane)}) {
+				step := lane.Step
+				step.Shed = true
 				p.applyChange(priority, change{lane: lane, step: step}, p.getShortageReason())
 			}
+			lane.IsOversized = false
 		}
 	}
 }

@@ -6,7 +6,7 @@
 
 **Cause:** A request limits a frame by the time in which its rows were written, so 300 kB entered the link's queue at once. No step removes a queued frame.
 
-**Fix:** The gateway [rejects such a segment](../../decisions/late-frames.md), and sheds its lane until that fits.
+**Fix:** The gateway [rejects such a segment](../../decisions/late-frames.md), and sheds its lane if that would not fit at any step.
 
 **Tests:** `TestImportOfOneDeviceKeepsTheOthersFresh` and `TestLaneThatExceedsTheLinkIsShedAlone`.
 
