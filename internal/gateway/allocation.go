@@ -52,7 +52,7 @@ func (c *Core) reallocate(now time.Duration) {
 		IsFaded: c.sender.IsFaded(), LossRate: c.sender.GetLossRate(),
 		TransitTime: c.sender.GetTransitTime() + queueTime, RepairTime: c.sender.GetRepairTime(),
 		SizeError: c.requester.sizeMeter.getError(), HighSizeError: c.requester.highSizeMeter.getError(),
-		Queued: c.measureQueues(now), Lanes: input.Lanes,
+		Queued: c.measureQueues(now), QueueTime: queueTime, Lanes: input.Lanes,
 	}
 	input.IsHolding, input.AgeExcess = c.sender.IsHolding(), c.sender.GetAgeExcess(now)
 	input.UnusedShare = c.tickMeter.unusedShare

@@ -98,3 +98,17 @@ func TestLagLimitOfADayDoesNotDelayRecovery(t *testing.T) {
 	expect.Equal(t, "backfill has resumed", s.backfillBytes > 0, true)
 	expect.Equal(t, "leases are allowed", s.cores[0].allocation.AllowsLeases, true)
 }
+
+// A packet takes longer than a row's period, so frames of single rows would meet in the queue and share no checksum.
+func TestNarrowLinkDoesNotAlternateWithFramesOfSingleRows(t *testing.T) {
+	t.Parallel()
+	s := newEmptyTestSite(t, linkemu.Conditions{RateKbps: 20, DelayMs: 300}, 1)
+	s.sampleBits = 0.05
+	s.addGateway(schema.DefaultLagLimits(), 40)
+	s.run(30 * time.Second)
+	for range 600 {
+		if s.run(testRowPeriod); s.cores[0].allocation.Schedules[schema.High].Interval == 0 {
+			t.Fatalf("at %v each row is sent at once", s.now)
+		}
+	}
+}

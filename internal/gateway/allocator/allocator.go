@@ -77,6 +77,8 @@ type Input struct {
 	ShoreLoad link.LoadLevel
 	// TransitTime is the time from a request until its frame is saved. RepairTime includes the repair of a loss.
 	TransitTime, RepairTime time.Duration
+	// QueueTime is the part of TransitTime for which a frame can wait for its packet.
+	QueueTime time.Duration
 	// AgeExcess is by how much the age that clients see exceeds the lag.
 	AgeExcess time.Duration
 	// Queued holds the encoded frames that wait for the link, lost ones included.

@@ -64,6 +64,10 @@ func (p *plan) getTierLoad(item tier) float64 {
 		for _, lane := range p.input.Lanes[priority] {
 			extraRates[priority] += p.getOverheadRate(priority, lane, interval) -
 				p.getOverheadRate(priority, lane, p.maxIntervals[priority])
+			if interval == 0 && p.sharesChecksum(priority, 0) && lane.Report.RowRate*p.input.QueueTime.Seconds() > 1 {
+				// An unrequested frame can meet its predecessor in the queue, and then has its own checksum.
+				extraRates[priority] += lane.SharedSize * lane.Report.RowRate
+			}
 		}
 	}
 	copyCount := float64(max(item.copyCount, p.getReservedCopyCount()))

@@ -11,6 +11,11 @@ checksums: it saw a demand of 3 kbps on a full link. The first guess, that lag s
 **Fix:** While checksums are shared, a lane of `high` is requested only once its last frame has left. The same site now has nothing stale or widened on
 18 kbps, and `high` stale for 3% of the time on 14.
 
-**Test:** `TestP2SmallFramesStayFreshInADeepFade`.
+The allocator made the same mistake when it chose to send each row at once, which needs no request. 40 turbines on 20 kbps alternated between that and
+long frames, and once all moved to the standby. That choice now counts a checksum per frame if rows are closer than the queue is long.
+
+A first version also delayed frames that could not share a checksum anyway, as after a takeover. A site then left a stalled gateway 0.8 s later.
+
+**Tests:** `TestP2SmallFramesStayFreshInADeepFade` and `TestNarrowLinkDoesNotAlternateWithFramesOfSingleRows`.
 
 **Cost:** None was measured.

@@ -1,8 +1,8 @@
 # A revision waited behind models, and a large one never arrived on a slow link
 
-**Found by:** a lead of an independent, model-made test of limits, and by reading the code behind it. It has no script.
+**Found by:** a lead of an independent, model-made test of limits, and an independent, model-made test of operations. The reproduction is `operator-model-download-blocks-rollout`. The restart was found by reading.
 
-**Symptom:** A gateway got a revision 90 s late. In virtual time, an object of 300 kB, such as the certificates of 600 devices, never arrived on 64 kbps.
+**Symptom:** On 40 or 64 kbps, `rollout` timed out after 2 minutes while a model was downloaded. In virtual time, an object of 300 kB, such as the certificates of 600 devices, never arrived on 64 kbps.
 
 **Cause:** Objects were downloaded in the order of their requests. A revision's download started again after a minute, also while its parts were arriving.
 
