@@ -52,6 +52,16 @@ channels' frames in a storm have a held sample, so it more than tripled the extr
 600 turbines have about 8,000 such flags a second at the peak, so by calculation they take 6 kbps. The best code would save 1 of them, and change the format of stored frames.
 A timeout that follows each channel's rate of held samples could keep part of the saving, but only by flagging measured samples that 0.5.0 does not.
 
+Whole runs of 600 trained turbines on change, in virtual time, one each:
+
+| Seed, kbps | With the timeout | Without |
+| --- | --- | --- |
+| 8821, 205 | Minimum; worst lag of `normal` 8.8 s | Minimum; 10.4 s |
+| 4011, 205 | Minimum, [in an earlier build](../measurements/where-bytes-go-on-change.md#virtual-time-and-the-worse-runs) | Missed: `normal` complete for 84%, and `low` for 79% |
+| 4011 and 7011, 210 | Not run | Minimum, twice |
+
+So the minimum on change rises by about 5 kbps, to 210. Rows have no held flags, and seed 7011 still meets 200.
+
 ## Rejected
 
 - **Flagging the newest widened sample too**, for 0.8 kbps. A condition with `require_measured` would be undetermined for the whole storm.
