@@ -20,6 +20,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Calendar windows and their pages](decisions/calendar-windows.md)
 - [Capabilities and their activation](decisions/capabilities.md)
 - [Suggesting bounds, and the cost of a channel](decisions/choosing-bounds.md)
+- [When a closed spool proves that no row is missing](decisions/closed-spool.md)
 - [Cluster time](decisions/cluster-time.md)
 - [Look-ahead without a model](decisions/codec-cold-look-ahead.md)
 - [Entropy coding and framing](decisions/codec-entropy-coding.md)
@@ -37,6 +38,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Irregular steps of counters](decisions/counter-steps.md)
 - [A crash while another twin is down](decisions/crash-during-maintenance.md)
 - [Figures that equal their data](decisions/dashboard-figures.md)
+- [One state of a site for all views](decisions/dashboard-site-state.md)
 - [The dashboard's structure, and rows that never move](decisions/dashboard-structure.md)
 - [The dashboard's trend, and what long ranges hid](decisions/dashboard-trend.md)
 - [How the dashboard reads the twins](decisions/dashboard.md)
@@ -66,11 +68,13 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Held values are flagged, and disputed instead of retracted](decisions/held-and-disputed.md)
 - [`high`'s lag on a fast link](decisions/high-lag.md)
 - [History layout: frames, checkpoints and what a snapshot holds](decisions/history-layout.md)
+- [A column `id` is decided by its values](decisions/id-columns.md)
 - [Idle sites](decisions/idle-sites.md)
 - [One reader, and what to do with text that has two readings](decisions/input-reader.md)
 - [A twin has an installed revision confirmed](decisions/installed-revisions.md)
 - [Isolation between sites](decisions/isolation.md)
 - [JSON has a declared mapping](decisions/json-mapping.md)
+- [Frames that are too large for the link](decisions/late-frames.md)
 - [Corruption that no value shows](decisions/latent-divergence.md)
 - [Leader failover](decisions/leader-failover.md)
 - [Library and protocol assumptions](decisions/library-assumptions.md)
@@ -91,6 +95,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [MQTT: a persistent session for timestamps, and a clean one for the rest](decisions/mqtt-sessions.md)
 - [Impairing the paths between any two nodes](decisions/network-emulation.md)
 - [An OPC UA subscription outlives the connection and the process](decisions/opcua-session-recovery.md)
+- [OPC UA values wait for a Read of their unit and definition](decisions/opcua-value-checks.md)
 - [Verifying each entry with a peer](decisions/output-verification.md)
 - [The allocator: when to widen](decisions/overload-allocator.md): **superseded** by [One feasibility test for every overload step](decisions/overload-feasibility.md).
 - [Estimating what unsent rows would cost](decisions/overload-cost-estimate.md)
@@ -192,7 +197,6 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Gaps in the project's own checks](open/checks.md)
 - [Reports about clients and queries that led to no change of code](open/clients.md)
 - [Open points of the cluster and the link](open/cluster.md)
-- [Open bugs of the dashboard](open/dashboard.md)
 - [Open points of the link and the allocator](open/link.md)
 - [Rows: what cannot be known, and what is still open](open/rows.md)
 - [Open questions of the sources](open/sources.md)
@@ -278,10 +282,15 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [`word // 256` gave the dividend](bugs/alarms/expression-double-slash-drops-divisor.md)
 - [A hyphenated channel name was read as a subtraction](bugs/alarms/expression-hyphenated-name-is-subtraction.md)
 - [Backfill repeated an edit's raise](bugs/alarms/failed-alarm-lowered-threshold-repeats-raise-in-outage.md): **superseded** by [Each reading has one revision of its rule](bugs/alarms/../../decisions/rule-revisions.md).
+- [The journal did not show what an edit had changed](bugs/alarms/journal-omits-edited-settings.md)
 - [Twins disagreed on alarms after an upgrade](bugs/alarms/known-alarm-journals-differ-after-upgrade.md)
 - [A value that returned within one timestamp was dropped](bugs/alarms/known-repeated-reading-misses-alarm.md)
 - [A sequence from before a restore hid or acknowledged new raises](bugs/alarms/known-second-restore-lowers-alarm-numbers.md)
+- [A lost quorum raised the `link` alarm](bugs/alarms/lost-quorum-raises-link-alarm.md)
+- [A deployed wildcard on expression rules never fired if its devices registered after the upgrade](bugs/alarms/operator-activation-disables-wildcard-rule.md)
 - [An excursion in an overtaken live frame raised no alarm](bugs/alarms/overtaken-frame-misses-alarm.md)
+- [A rollout succeeded although nobody was paged](bugs/alarms/planned-alertmanager-is-not-notified.md)
+- [The Prometheus rules paged for turbines that were out of service](bugs/alarms/prometheus-rules-page-out-of-service.md)
 - [Refused timestamps after a lost live row hid an excursion](bugs/alarms/refused-rows-after-lost-live-row-miss-alarm.md)
 - [Refused timestamps after a lost live row repeated an alarm, unmarked](bugs/alarms/refused-rows-after-lost-live-row-repeat-alarm.md)
 - [An excursion on a returned disk copy raised no alarm during a later one](bugs/alarms/returned-disk-copy-joins-later-excursion.md)
@@ -312,6 +321,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 
 - [Clean restarts in quick succession stopped a site](bugs/cluster/clean-restarts-in-turn-stop-site.md)
 - [Clocks that jumped ahead soon after a start moved cluster time](bugs/cluster/clocks-ahead-after-start-move-cluster-time.md)
+- [A quick restart during maintenance waited 3 s for a state that nobody could verify](bugs/cluster/core-maintenance-restart-waits-for-unverifiable-state.md)
 - [One diverged frame in 65,536 was served](bugs/cluster/diverged-frame-passes-checksum.md)
 - [A fast-forward after an interrupted replay lost alarm events](bugs/cluster/forward-interrupted-replay-loses-alarm-journal.md)
 - [One start with clocks ahead left values stale](bugs/cluster/known-clocks-ahead-at-start-leave-values-stale.md)
@@ -324,6 +334,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A new directory was not synced into its parent](bugs/cluster/new-directory-is-not-synced.md)
 - [An old twin without replicas moved cluster time](bugs/cluster/old-twin-without-replicas-moves-time.md)
 - [An outvoted replica served for seconds](bugs/cluster/outvoted-replica-serves-for-seconds.md): **superseded** by [Verifying each entry with a peer](bugs/cluster/../../decisions/output-verification.md).
+- [A twin's load level outlasted its catch-up](bugs/cluster/overload-caught-up-twin-sheds-lanes.md)
 - [The load level oscillated, came late, or did not rise for a single site](bugs/cluster/overload-level-oscillates.md)
 - [One busy twin degraded lanes, revoked leases and stopped backfill](bugs/cluster/overload-one-twin-degrades-its-site.md)
 - [A panic in `Apply` ended every site on a node](bugs/cluster/panic-in-apply-stops-every-site.md)
@@ -360,23 +371,41 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 ### Dashboard
 
 - [The dashboard called an active lease ended](bugs/dashboard/dashboard-active-lease-reads-ended.md)
+- [Backfill promised completion while the backlog grew](bugs/dashboard/dashboard-backfill-complete-while-growing.md)
 - [The bar omitted silenced and returned critical alarms](bugs/dashboard/dashboard-bar-omits-critical-alarms.md)
+- [The page blamed the link for a loss of quorum](bugs/dashboard/dashboard-blames-link-for-quorum.md)
 - [A click acted on another alarm, or with another action](bugs/dashboard/dashboard-click-acts-on-other-alarm.md): **superseded** by [The dashboard's structure, and rows that never move](bugs/dashboard/../../decisions/dashboard-structure.md).
 - [The dashboard's clock, connection, axes and demo controls were wrong in five cases](bugs/dashboard/dashboard-clock-axes-and-demo.md)
+- [Costs showed a calm mean 25 s into a storm](bugs/dashboard/dashboard-costs-average-a-storm-away.md)
 - [A chart drew only the last reading of a timestamp](bugs/dashboard/dashboard-drops-readings-with-repeated-timestamps.md)
 - [An edit changed the message of an earlier raise](bugs/dashboard/dashboard-edit-misstates-raise.md)
 - ["Extend…" shortened the time out of service](bugs/dashboard/dashboard-extend-shortens-service.md)
+- [Filters dropped the matches of alternatives](bugs/dashboard/dashboard-filter-drops-alternatives.md)
 - [Fleet showed a site without a downlink as fresh](bugs/dashboard/dashboard-fleet-fresh-without-downlink.md)
+- [Fleet stayed fresh for 4 s without a quorum](bugs/dashboard/dashboard-fleet-fresh-without-quorum.md)
+- [Fresh turbines lost their colour between two replies](bugs/dashboard/dashboard-fresh-turbines-lose-colour.md)
 - [Charts and exports mislabelled gaps](bugs/dashboard/dashboard-gap-labels.md)
+- [After a handover, an account with one site got an empty page](bugs/dashboard/dashboard-handover-keeps-site.md)
 - [The heading's box ticked rows that were out of view](bugs/dashboard/dashboard-heading-ticks-unseen-row.md)
 - [Health was green while a turbine sent NaN](bugs/dashboard/dashboard-health-omits-bad-quality.md)
+- [A list under the pointer was out of date without a note](bugs/dashboard/dashboard-held-list-without-note.md)
+- [The Journal joined different commands, and not the events of one cause](bugs/dashboard/dashboard-journal-joins-commands.md)
+- [The Journal omitted the true times of a short outage](bugs/dashboard/dashboard-journal-omits-true-times.md)
+- ["Last heard" hid a silent source](bugs/dashboard/dashboard-last-heard-hides-silent-source.md)
 - [A lease on turbines with different bounds made the dashboard call another one ended](bugs/dashboard/dashboard-lease-on-other-turbines-ends-active-lease.md)
 - [The limit of the list cut an active critical alarm](bugs/dashboard/dashboard-limit-cuts-critical-alarm.md)
 - [The dashboard lost or misstated the outcome of a command, and missed alarms in a search](bugs/dashboard/dashboard-notices-and-search.md)
 - [The farm view omitted a turbine that had never connected](bugs/dashboard/dashboard-omits-planned-turbine.md)
 - [An open row of the dashboard's announcements closed by itself](bugs/dashboard/dashboard-open-announcement-closes.md)
+- [A page that was opened during an outage understated its age](bugs/dashboard/dashboard-outage-age-too-low.md)
+- [Farm power did not say what it left out](bugs/dashboard/dashboard-partial-power-sum.md)
+- [The trend did not state the length of its last window](bugs/dashboard/dashboard-short-window-unlabelled.md)
+- [Small misleading points of the dashboard](bugs/dashboard/dashboard-small-misleading-points.md)
 - [Health called a healthy standby not reporting](bugs/dashboard/dashboard-standby-not-reporting.md)
 - [A tap hit a row that had just replaced another](bugs/dashboard/dashboard-tap-hits-replacing-row.md)
+- [The trend threw an error, and mislabelled gaps and states](bugs/dashboard/dashboard-trend-form-and-labels.md)
+- [Controls and names were off the screen](bugs/dashboard/dashboard-unusable-sizes.md)
+- [Fleet, Farm and Health disagreed](bugs/dashboard/dashboard-views-disagree.md)
 - [A chart's window omitted the readings before a change of type](bugs/dashboard/dashboard-window-omits-readings-before-type-change.md)
 
 ### History
@@ -389,7 +418,9 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A signed rollover gave an increase of 0](bugs/history/counter-signed-rollover-zeroes-increase.md)
 - [A dip of a counter added its whole total](bugs/history/counter-small-decrease-adds-whole-total.md)
 - [A round of sealing needed a file that had expired](bugs/history/expired-rollup-file-fails-rounds.md)
+- [A sample that had expired between two close late ones was in no gap](bugs/history/expired-sample-between-close-late-ones-has-no-gap.md)
 - [Frames expired although their rollups had failed](bugs/history/frames-expire-after-failed-rollups.md)
+- [Late rows in the range of a lost file of rollups expired without statistics](bugs/history/late-rows-of-lost-file-expire.md)
 - [A meter that restarted twice had its total as an `increase`](bugs/history/meter-restarting-twice-counts-its-total.md)
 - [A file that one twin briefly lacked erased sealed statistics](bugs/history/operator-damaged-file-erases-sealed-statistics.md)
 - [Late rows replaced the statistics of expired readings](bugs/history/operator-late-rows-replace-expired-statistics.md)
@@ -399,7 +430,9 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [fastparquet misread exports](bugs/history/parquet-export-misread-by-fastparquet.md)
 - [A counter that is reset every 15 minutes had no `increase`](bugs/history/quarter-hour-counter-has-no-increase.md)
 - [The month's recipe billed the time of faults](bugs/history/recipe-bills-faults-at-the-mean.md)
+- [Expired states of 0.5.0 got a guessed name](bugs/history/released-states-get-a-guessed-name.md)
 - [After a restore under an outdated retention, the expiry of a channel list deleted history](bugs/history/restored-site-expires-channel-lists.md)
+- [A rise between two lasting error values counted as an `increase`](bugs/history/rise-between-lasting-error-values-counts.md)
 - [Exports of samples ignored --timezone](bugs/history/sample-export-ignores-timezone.md)
 - [A meter that restarted after its fault added its error value or its lifetime total](bugs/history/second-shore-meter-restart-after-fault-counts-total.md)
 - [Late rows missed the statistics if their span was open at the sealing](bugs/history/storage-interleaved-late-rows-miss-statistics.md)
@@ -418,8 +451,10 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 ### Link
 
 - [A collapse of the link made `high` stale after the checksum grew](bugs/link/collapse-repairs-single-row-frames.md)
+- [Keepalives made `normal` and `low` stale without a further step](bugs/link/keepalives-make-normal-stale.md)
 - [The backfill of other sites blinded a healthy one](bugs/link/limit-backfill-of-other-sites-blinds-site.md)
 - [An import that had ended stopped backfill for minutes](bugs/link/limit-ended-import-degrades-idle-link.md)
+- [One device's import made the other devices stale](bugs/link/limit-low-import-makes-normal-stale.md)
 - [Gateway restarts spent an exhausted link beyond its budget](bugs/link/limit-restarts-overspend-exhausted-link.md)
 - [While shore was down, each gateway spent the whole remaining budget](bugs/link/limit-shore-outage-overspends-budget.md)
 - [Slow scans stayed widened on an idle link](bugs/link/limit-slow-scans-widen-idle-link.md)
@@ -429,21 +464,30 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A channel list within every limit could not register](bugs/link/link-largest-channel-list-never-registers.md)
 - [A long lag limit for `low` made `normal` stale](bugs/link/link-long-low-limit-makes-normal-stale.md)
 - [Two model uploads cancelled each other](bugs/link/link-model-uploads-livelock.md)
+- [After a deep fade, all streams stayed stale on a link that could carry them](bugs/link/link-narrow-link-leaves-all-stale.md)
+- [One held sample flagged a widened tag's measured samples for ten minutes](bugs/link/link-one-held-sample-flags-ten-minutes.md)
 - [Parity starved all retransmissions on the slowest links](bugs/link/link-parity-starves-retransmissions.md)
 - [A previous link session's parity lost saved rows](bugs/link/link-stale-parity-loses-saved-rows.md)
 - [Shed lanes got no turn after a gateway takeover](bugs/link/link-takeover-ends-shed-turns.md)
 - [Unequal lag limits degraded `high` repeatedly](bugs/link/link-unequal-lag-limits-degrade-high-repeatedly.md)
 - [A wide lane defeated decimation and was never shed](bugs/link/link-wide-lane-defeats-decimation.md)
+- [With a long lag limit, lanes stayed widened and backfill waited for hours](bugs/link/long-lag-limit-delays-recovery.md)
 - [`low` missed a longer lag limit after a surge](bugs/link/longer-lag-limit-missed-after-a-surge.md)
+- [A gateway that returned to 0.5.0 could not reach busy twins](bugs/link/operator-downgraded-gateway-cannot-join-busy-twins.md)
 - [Without a downlink, four new guards stopped `high`](bugs/link/record-guard-changes-stop-one-way-frames.md)
 - [On a link with a budget, a running gateway missed the twins' start](bugs/link/record-metered-gateway-misses-start-of-twins.md)
+- [Restarts of the twins took a backup link beyond its budget](bugs/link/record-twin-restarts-exceed-link-budget.md)
 - [A refused gateway dialled without a pause](bugs/link/refused-gateway-has-no-backoff.md)
 - [A gateway never found a site that had moved during an outage](bugs/link/replica-gateway-misses-moves-during-outage.md)
+- [A revision waited behind models, and a large one never arrived on a slow link](bugs/link/revision-download-waits-or-never-ends.md)
 - [One cut-off twin stopped the search for a moved site](bugs/link/second-core-cut-off-twin-stops-search.md)
+- [A gateway that started without shore ignored the budget](bugs/link/second-core-new-gateway-overspends-in-shore-outage.md)
 - [The search closed the session in which it had found the site](bugs/link/second-core-search-closes-session-that-found-site.md)
+- [A guard that arrived just before a lost downlink stopped `high`](bugs/link/second-core-unconfirmed-guard-set-stops-one-way-frames.md)
 - [A backlog of the priority with the shorter lag limit was not widened](bugs/link/shorter-lag-limit-backlog-is-not-widened.md)
 - [A small backfill lengthened every `high` frame](bugs/link/small-backfill-lengthens-high-frames.md)
 - [A sparse link's copy was lost with its original](bugs/link/sparse-copy-shares-its-originals-fate.md)
+- [A standby's start took a slow link above its rate](bugs/link/standby-exceeds-link-rate.md)
 - [Training took calm rows for expensive ones](bugs/link/training-selects-calm-windows.md)
 - [Training failed with weights that are not numbers](bugs/link/training-yields-nan-weights.md)
 - [A slow channel's widened reading preceded its announcement's effective time](bugs/link/widened-reading-precedes-effective-time.md)
@@ -451,6 +495,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 ### Operations
 
 - [Connections without a token had no limit](bugs/operations/anonymous-connections-unlimited.md)
+- [`apply` accepted a site beyond its limits](bugs/operations/apply-accepts-site-beyond-limits.md)
 - [The `--before` that `restore` listed rolled other sites back](bugs/operations/backup-listed-before-restores-former-epoch.md)
 - [A lost rollup file with two names ended a site's backups](bugs/operations/backup-lost-rollup-file-ends-backups.md)
 - [Provisional twins refilled a restored site under the backup's rules](bugs/operations/backup-provisional-twins-miss-refilled-alarm.md)
@@ -519,6 +564,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [`recover` succeeded on a replica without a usable snapshot](bugs/operations/recover-accepts-damaged-snapshot.md)
 - [Rows in a former data directory counted as saved](bugs/operations/reload-to-other-data-directory-reports-saved.md)
 - [`restore` only mentioned the clock, after it had restored](bugs/operations/restore-does-not-confirm-clock.md)
+- [`status` named no cause while only the catalog was stuck](bugs/operations/status-omits-unavailable-catalog.md)
 - [After a restore, missing backups never fired an alert](bugs/operations/storage-backup-alert-never-fires-after-restore.md)
 - [Twins that restarted empty replaced their only backup file](bugs/operations/storage-file-backup-replaced-by-empty-site.md)
 - [A backup to a file replaced the last copy of a lost sealed file](bugs/operations/storage-file-backup-replaces-last-copy.md)
@@ -529,6 +575,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 
 ### Reads
 
+- [The audit log omitted offline commands, and could grow without limit](bugs/reads/audit-log-omits-offline-commands-and-has-no-limit.md)
 - [A call waited for a paused node although the others had recovered](bugs/reads/call-waits-for-paused-node.md)
 - [The mean of nearly opposite directions was 180 degrees wrong](bugs/reads/client-circular-mean-points-opposite.md)
 - [`condition --watch` kept showing `false` while its results were late](bugs/reads/client-cli-condition-watch-ignores-delay.md)
@@ -557,6 +604,9 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A watch kept the last result of a removed device](bugs/reads/client-watch-omits-removed-device.md)
 - [`watch` printed an as-of time that moved backward](bugs/reads/client-watch-prints-time-backward.md)
 - [A watch looked current while commits lagged](bugs/reads/client-watch-stays-false-while-commits-lag.md): **superseded** by [Three answers that are refused instead of wrong](bugs/reads/../../decisions/refused-answers.md).
+- [Revisions from the twins' directories revived ended sessions](bugs/reads/clients-installed-revision-revives-session.md)
+- [One outdated twin removed a site from a subscription, or ended it](bugs/reads/clients-outdated-twin-removes-site.md)
+- [A wildcard without a site stopped the discovery of all others](bugs/reads/clients-unmatched-pattern-stops-site-discovery.md)
 - [A Go watch kept a result for seconds without any message](bugs/reads/consumer-go-watch-outlasts-stale-value.md)
 - [PromQL sometimes averaged live directions across north](bugs/reads/consumer-promql-averages-directions-across-north.md)
 - [PromQL functions of all samples omitted streams and expired readings silently](bugs/reads/consumer-promql-omits-stream-without-info.md)
@@ -567,6 +617,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A watch repeated one excursion after a device's restart](bugs/reads/core-watch-flaps-after-device-restart.md)
 - [A watch reported nothing for readings that a replaced spool had lost](bugs/reads/core-watch-silent-after-spool-loss.md)
 - [The mean of a direction near north jumped between 358 and -2](bugs/reads/direction-mean-changes-sign.md)
+- [A user whom the provider had disabled stayed signed in](bugs/reads/disabled-user-stays-signed-in.md)
 - [One contradicted value restarted every subscription of its site](bugs/reads/expired-value-restarts-subscriptions.md)
 - [An export stated an uncertain gap's reason as certain](bugs/reads/export-omits-uncertain.md)
 - [A guard was `applied` while the live value straddled it](bugs/reads/guard-applied-while-value-straddles.md)
@@ -574,6 +625,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [The lease of a removed channel had no announced end](bugs/reads/lease-of-removed-channel-never-ends.md)
 - [Leases were listed as active after a widening](bugs/reads/lease-stays-active-after-widening.md)
 - [A sign-in took the wrong name, or gave a false reason](bugs/reads/peer-oidc-group-overage-refuses-member.md)
+- [A provider's failure to send its keys read as a refused sign-in](bugs/reads/provider-failure-reads-as-refusal.md)
 - [A sum was fresh without a planned device](bugs/reads/read-aggregate-omits-planned-device.md)
 - [A resumed subscription kept the old lag limit](bugs/reads/read-client-keeps-old-lag-limit.md)
 - [A subscription kept a value when the time resolution became finer](bugs/reads/read-client-keeps-value-at-finer-resolution.md)
@@ -599,6 +651,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 
 ### Rows
 
+- [An archived loss covered rows that backfill then delivered](bugs/rows/archived-range-covers-later-backfill.md)
 - [A channel with delayed timestamps had its crash gap at the wrong time](bugs/rows/audit-crash-gap-misplaced-for-delayed-channel.md)
 - [Only the last 8 crashes of an outage left a gap](bugs/rows/audit-crash-loop-drops-gaps.md)
 - [One channel's wrong clock restarted the delays of its lane](bugs/rows/audit-other-channel-blocks-on-delay.md)
@@ -608,6 +661,8 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [The rows of a shed or lagging lane read no_data](bugs/rows/audit-shed-rows-read-no-data.md)
 - [Rows that arrived after a full spool had dropped them raised no alarm](bugs/rows/checkpoint-overtakes-backfill-of-dropped-rows.md)
 - [After a rollout, a channel that was no longer sampled read as `pending`](bugs/rows/client-silent-channel-reads-as-pending.md)
+- [A computed channel ignored a slow input that its source did not repeat](bugs/rows/clients-restart-forgets-unretained-slow-input.md)
+- [Rows that a rollback to a closed copy destroyed were in a certain `no_data` gap](bugs/rows/closed-copy-reads-as-certain-downtime.md)
 - [A crash and a list edit in one outage left a gap at each jitter](bugs/rows/core-crash-and-list-edit-gap-after-jitter.md)
 - [A crash and a list edit in one outage left a gap after every sample](bugs/rows/core-crash-and-list-edit-gap-every-sample.md)
 - [A crash between two changes of priority made old gaps uncertain](bugs/rows/core-crash-and-priority-change-mark-old-gaps-uncertain.md)
@@ -615,13 +670,18 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A crash loop was taken for a rollback](bugs/rows/core-crash-loop-is-taken-for-rollback.md)
 - [An earlier run's sample replaced the newest reading](bugs/rows/core-earlier-run-replaces-newest-reading.md)
 - [An earlier run's sample had too low an age](bugs/rows/core-earlier-run-sample-has-too-low-age.md)
+- [A change of the channel list dropped a pending interruption](bugs/rows/core-list-change-drops-interruption-of-replaced-spool.md)
 - [A restart on a read-only spool was refused as a second device](bugs/rows/core-read-only-spool-restart-is-refused.md)
 - [A reload on a slow disk stopped live data](bugs/rows/core-reload-during-disk-stall-stops-live-data.md)
 - [A reload on a full disk counted saved rows as lost](bugs/rows/core-reload-on-full-disk-reports-false-loss.md)
 - [The first start on a repaired disk was refused as a second device](bugs/rows/core-repaired-read-only-spool-is-refused.md)
 - [A new site did not report readings older than its retention](bugs/rows/core-young-site-does-not-report-old-readings.md)
+- [A corrected wall clock kept its as-of floor](bugs/rows/corrected-wall-clock-keeps-its-floor.md)
 - [A crash before a lane's first live frame left no uncertain gap](bugs/rows/crash-before-first-live-frame-is-not-marked.md)
 - [Restarts after a restore were taken for a rollback](bugs/rows/crash-loop-after-restore-is-taken-for-rollback.md)
+- [Damaged accepted rows were reported as lost refused ones too](bugs/rows/damaged-accepted-rows-read-as-refused.md)
+- [A run's damaged first row was in no `lost` gap](bugs/rows/damaged-first-row-in-no-lost-gap.md)
+- [A decimated frame after a skip left certain `lost` gaps between consecutive samples](bugs/rows/decimated-frame-after-skip-has-certain-gaps.md)
 - [Rows that a wipe destroyed before a lane's first sample read as `no_data`](bugs/rows/destroyed-first-rows-read-no-data.md)
 - [Dropped rows before a step back of their clock read as `no_data`](bugs/rows/dropped-rows-before-step-back-read-no-data.md)
 - [After a restart, the writer was not told of backward timestamps](bugs/rows/edge-backward-time-after-restart-unreported.md)
@@ -647,6 +707,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [After a restore, the pending rows of a lane that had been empty read as a certain `no_data`](bugs/rows/empty-lane-hides-its-skipped-rows.md)
 - [Evicted rows with refused timestamps leave no gap after a restore](bugs/rows/evicted-refused-rows-are-not-marked.md)
 - [A device's first rows read as `no_data` after all twins had lost their disks](bugs/rows/first-rows-read-no-data-after-empty-start.md)
+- [Readings of the first 250 ms of a crash were in no gap](bugs/rows/gap-of-a-crash-starts-late.md)
 - [Lost and pending rows of a start within an outage read as `no_data`](bugs/rows/intermediate-start-channel-reads-no-data.md)
 - [A device was refused after 256 edits of its channel list](bugs/rows/known-channel-list-limit-refuses-device.md)
 - [A clean close left rows unsynced after a crash loop](bugs/rows/known-crash-loop-leaves-rows-unsynced.md)
@@ -655,6 +716,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Readings with an old date were acknowledged and unreadable](bugs/rows/known-old-readings-are-saved-and-unreadable.md)
 - [A window was complete while its backward readings waited for backfill](bugs/rows/known-refused-rows-pending-without-gap.md)
 - [Dropped rows read as `no_data` after a long overload](bugs/rows/ledger-forgets-losses.md)
+- [Rows that were lost across a clock step split the samples of other runs](bugs/rows/loss-across-clock-step-splits-earlier-run.md)
 - [A loss before a list edit made later pauses read `lost`](bugs/rows/loss-before-list-edit-labels-later-gaps.md)
 - [A slow channel read `lost` among saved rows after a rollback](bugs/rows/loss-report-marks-saved-rows.md)
 - [Dropped rows after a step back of their clock read as `no_data`](bugs/rows/lost-rows-after-step-back-read-no-data.md)
@@ -672,15 +734,21 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A sample with a refused timestamp ended a lost gap](bugs/rows/refused-sample-ends-lost-gap.md)
 - [A restore to before a device's first checkpoint leaves evicted rows in no gap](bugs/rows/restore-before-first-checkpoint.md)
 - [Rows that only a newer copy of a disk had counted as saved](bugs/rows/returned-disk-copy-hides-rows.md)
+- [Rows after an unreadable block never became durable](bugs/rows/rewrite-stops-at-unreadable-block.md)
+- [Rows of a short start after a clean stop were in no gap](bugs/rows/short-crash-after-clean-stop-in-no-gap.md)
 - [Dropped rows of a split decimated frame read as `no_data`](bugs/rows/split-decimated-frame-hides-loss.md)
 - [A damaged header moved estimated times back](bugs/rows/spool-damaged-header-shifts-estimated-times.md)
 - [A step back of the timestamps at a crash hid the last rows](bugs/rows/step-back-at-a-crash-hides-the-last-rows.md)
 - [A subrange had other gap reasons than the whole range](bugs/rows/subrange-has-other-gap-reasons.md)
 - [A subrange still had other gap reasons than the whole range](bugs/rows/subrange-moves-gap-boundary.md)
 - [A short read gave `lost` between saved samples](bugs/rows/subrange-reads-saved-rows-as-lost.md)
+- [Rows of a disk that shore never heard of were in a certain `no_data` gap](bugs/rows/time-before-first-run-reads-as-certain.md)
+- [A damaged row after refused ones was in no pending or lost gap at its time](bugs/rows/unknown-row-after-refused-ones.md)
 - [Dropped runs and estimated times give wrong gaps](bugs/rows/unstated-facts-after-overflow-and-rollback.md)
 - [The skipped first rows of a run read as `no_data`](bugs/rows/unstated-first-rows-of-a-run.md)
+- [Skipped rows with old timestamps were in certain gaps until their statement arrived](bugs/rows/unstated-rows-read-as-certain.md)
 - [An upgrade could drop saved rows of a re-added device](bugs/rows/upgrade-drops-rows-of-readded-device.md)
+- [A heartbeat of a new era that had waited made right timestamps future](bugs/rows/waiting-heartbeat-of-new-era-refuses-timestamp.md)
 
 ### Sources
 
@@ -753,8 +821,10 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Editing one channel stored the other channels' repeated rows again](bugs/sources/known-repeated-file-after-other-channel-edit.md)
 - [Automatic changes of type used up the channel lists](bugs/sources/known-source-types-exhaust-channel-lists.md)
 - [`1.500` was saved as 1.5, although its file disproved that](bugs/sources/known-unquoted-thousands-read-as-fraction.md)
+- [After one failed write, a restart could move an MQTT channel to another machine](bugs/sources/mqtt-failed-write-forgets-machine.md)
 - [A former topic filter filled the broker's queue](bugs/sources/mqtt-former-subscription-fills-queue.md)
 - [A value was good for 10 s after an unannounced change of its unit](bugs/sources/opcua-unannounced-unit-change-is-good.md)
+- [A value was good although no check had confirmed its unit or structure](bugs/sources/opcua-unconfirmed-metadata-gives-wrong-values.md)
 - [A moved device sent another's readings as its own](bugs/sources/operator-moved-device-copies-readings.md)
 - [Rows that a restore lost read as `no_data` after an upgrade](bugs/sources/operator-upgraded-spool-hides-lost-rows.md)
 - [A Modbus server that ignored large requests was stale half of the time](bugs/sources/peer-modbus-request-limit-makes-values-stale.md)
@@ -879,6 +949,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A restart just after a slow input's sample lost that input](bugs/sources/sources-restart-forgets-recent-slow-input.md)
 - [An export with a row number was refused](bugs/sources/sources-row-id-column-refuses-file.md)
 - [A stop during a restart of the device dropped lines that it had read](bugs/sources/stop-during-restart-drops-read-lines.md)
+- [Machines that only a column `id` told apart shared a channel](bugs/sources/table-id-column-mixes-machines.md)
 - [Turbines with a number entered one stream](bugs/sources/two-turbines-by-number.md)
 - [A failed reading, or another machine's, was good](bugs/sources/unread-status-or-id-is-ignored.md)
 - [A date with midnight hid the time column](bugs/sources/user-date-column-with-midnight.md)
