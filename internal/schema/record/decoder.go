@@ -78,6 +78,8 @@ type Decoder struct {
 	conventions
 	qualities qualityFormat
 	ids       idTracker
+	// hasFraction holds the paths of the JSON fields that are named like an error code, and have had a fraction.
+	hasFraction map[string]bool
 	// assumedMark is the table.NumberFormat.AssumedMark of the records that allow one. It is 0 during a look-ahead.
 	assumedMark byte
 	// hasMark holds the decimal marks that any payload of DecodeMessage has shown.
@@ -109,7 +111,7 @@ func NewDecoder(options Options) (*Decoder, error) {
 	d := &Decoder{
 		format: options.Format, isTrace: options.IsTrace, names: map[string]*nameInfo{},
 		ignore: options.Ignore, isIgnored: map[string]bool{}, rules: newRuleSet(&options.Format),
-		conventionsByName: map[string]conventions{}, hasMark: map[byte]bool{},
+		conventionsByName: map[string]conventions{}, hasMark: map[byte]bool{}, hasFraction: map[string]bool{},
 		qualities: qualityFormat{
 			goodValues: options.Format.GoodQuality, hasOPCDACode: map[string]bool{},
 			isOPCDAField: map[string]bool{}, hasGoodZero: map[string]bool{}, isAssumedField: map[string]bool{},
@@ -310,6 +312,9 @@ func (d *Decoder) parseReading(r *rawRecord, b binding) (Reading, error) {
 		if reading, err := d.parseDeclaredQuality(r, index, channel.Address); reading.Quality != schema.Good {
 			return reading, r.newError(index, err)
 		}
+	}
+	if b.quality >= 0 && r.texts[b.quality] == "" && r.header != nil && r.header.tag.quality >= 0 {
+		b.quality = r.header.tag.quality // The row's quality applies to a value without its own.
 	}
 	if b.quality >= 0 && (r.texts[b.quality] != "" || r.texts[b.field] != "") {
 		reading, err := d.qualities.parse(r.texts[b.quality], r.fields[b.quality].name, channel.Address)

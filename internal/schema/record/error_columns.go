@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/table"
 )
 
@@ -32,42 +33,92 @@ func (s *ruleSet) findColumnRole(name string) (role table.Role, subject string) 
 	return "", ""
 }
 
-func asErrorColumn(info *nameInfo) *nameInfo {
+// withQualifier returns a copy of info.
+func withQualifier(info *nameInfo, role qualifier) *nameInfo {
 	marked := *info
-	marked.qualifier = errorColumn
+	marked.qualifier = role
 	return &marked
 }
 
-// markErrorColumns gives the qualifier errorColumn to each unread column that may mark a failed reading.
-func (d *Decoder) markErrorColumns(h *header) {
-	for _, index := range h.unbound {
-		f := &h.fields[index]
-		key, isFault := table.NormalizeName(f.name), h.roles[index] == table.RoleFault
-		if h.isLong() && (index == h.tag.id || index == h.tag.value) {
-			continue
-		} else if f.info.qualifier == invalidFlag && isFault ||
-			f.info.qualifier == noQualifier && (isFault || faultKey.MatchString(key) || successKey.MatchString(key)) {
-			f.info = asErrorColumn(f.info)
+// isVerdictRole reports whether a field with role says whether the values beside it are good.
+func isVerdictRole(role table.Role) bool { return role == table.RoleFault || role == table.RoleQuality }
+
+// splitErrorSuffix returns "wind" and "err" for a name such as "wind_err", or "" and name.
+func splitErrorSuffix(name string) (subject, suffix string) {
+	for index, character := range name {
+		if rest := name[index+1:]; index > 0 && strings.ContainsRune(" ._/-", character) &&
+			(faultKey.MatchString(rest) || successKey.MatchString(rest)) {
+			return name[:index], rest
 		}
 	}
+	return "", name
 }
 
-// checkErrorColumn reports whether the mapping makes the column at index a fault. Without a role there, a cell that may
-// mark a failed reading is an error.
-func (d *Decoder) checkErrorColumn(r *rawRecord, index int) (isFault bool, _ error) {
-	f, text := &r.fields[index], r.texts[index]
-	if r.header == nil {
-		return false, nil
-	} else if role := r.header.roles[index]; role != "" {
-		return role == table.RoleFault && isFaultSet(text), nil
-	} else if d.ignoresPossibleRoles || d.isTrace || d.format.QualityField != "" {
+// isTrueIfGood reports whether a column's name, such as "ok" or "wind_valid", makes it a flag of a good value.
+func (d *Decoder) isTrueIfGood(name string) bool {
+	if parts := d.describeName(name).tagParts; parts != nil {
+		name = parts[2]
+	}
+	_, suffix := splitErrorSuffix(name)
+	return successKey.MatchString(table.NormalizeName(suffix)) || d.describeName(name).qualifier == validFlag
+}
+
+// addErrorColumn makes f, the column at index, one of the channel with the address subject, if there is one.
+func (d *Decoder) addErrorColumn(ownColumns map[int][]int, f *field, index int, subject string) bool {
+	found := d.addresses.findChannel(subject)
+	if subject == "" || found.channel < 0 {
+		return false
+	}
+	f.info, ownColumns[found.channel] = withQualifier(f.info, errorColumn), append(ownColumns[found.channel], index)
+	return true
+}
+
+// markErrorColumns gives the qualifier errorColumn to each column that may mark a failed reading. It returns those that
+// a channel reads too, which only the mapping can make one.
+func (d *Decoder) markErrorColumns(h *header, isBound map[int]bool) (bound []int) {
+	for index := range h.fields {
+		f := &h.fields[index]
+		key, role := table.NormalizeName(f.name), h.roles[index]
+		switch {
+		case h.isLong() && (index == h.tag.id || index == h.tag.value):
+		case role == table.RoleIdentity && !isBound[index]:
+			f.info = withQualifier(f.info, machineQualifier)
+		case isVerdictRole(role) && isBound[index]:
+			if _, subject := d.rules.findColumnRole(f.name); subject == "" {
+				f.info, bound = withQualifier(f.info, errorColumn), append(bound, index)
+			}
+		case isBound[index], f.info.qualifier == statusCode, role == table.RoleQuality && index == h.tag.quality:
+		case isVerdictRole(role),
+			f.info.qualifier == noQualifier && (faultKey.MatchString(key) || successKey.MatchString(key)):
+			f.info = withQualifier(f.info, errorColumn)
+		}
+	}
+	return bound
+}
+
+// checkErrorColumn reports whether the mapping makes the column at index a fault of b. Without a role there, a cell that
+// may mark a failed reading is an error.
+func (d *Decoder) checkErrorColumn(r *rawRecord, b binding, index int) (isFault bool, _ error) {
+	if r.header == nil || index == b.field {
 		return false, nil
 	}
-	isSet := isBadOPCUACode(text)
-	advice := "list the column in mapping.fault if it does, and otherwise in mapping.ignore"
-	if f.info.qualifier == errorColumn && successKey.MatchString(table.NormalizeName(f.name)) {
-		isSet, _ = parseFlag(validFlag, text)
-		advice = "name the column in quality_field, or list it in mapping.ignore"
+	f, text, role := &r.fields[index], r.texts[index], r.header.roles[index]
+	isInvalid, isFlag := parseFlag(validFlag, text)
+	isTrueIfGood := d.isTrueIfGood(f.name)
+	switch {
+	case role == table.RoleQuality && (!isTrueIfGood || d.format.GoodQuality != nil):
+		reading, err := d.qualities.parse(text, f.name, d.addresses.channels[b.channel].Address)
+		return reading.Quality != schema.Good, err
+	case isVerdictRole(role) && isTrueIfGood:
+		return isInvalid || !isFlag, nil
+	case role != "":
+		return role == table.RoleFault && isFaultSet(text), nil
+	case !d.refusesPossibleFaults():
+		return false, nil
+	}
+	isSet, advisedRole := isBadOPCUACode(text), table.RoleFault
+	if f.info.qualifier == errorColumn && isTrueIfGood {
+		isSet, advisedRole = isInvalid || !isFlag, table.RoleQuality
 	} else if f.info.qualifier == errorColumn {
 		// A column with a fraction holds a measurement, such as a controller's error.
 		code, isNumber := parseFaultCode(text)
@@ -75,7 +126,16 @@ func (d *Decoder) checkErrorColumn(r *rawRecord, index int) (isFault bool, _ err
 		isSet = isFaultSet(text) && (!isNumber || !r.header.hasFraction[index])
 	}
 	if isSet {
-		return false, fmt.Errorf("%.40q may mark a failed reading; %s", text, advice)
+		return false, newPossibleFaultError(text, advisedRole)
 	}
 	return false, nil
+}
+
+func (d *Decoder) refusesPossibleFaults() bool {
+	return !d.ignoresPossibleRoles && !d.isTrace && d.format.QualityField == ""
+}
+
+func newPossibleFaultError(text string, role table.Role) error {
+	return fmt.Errorf("%.40q may mark a failed reading; list the column in mapping.%s if it does, "+
+		"and otherwise in mapping.ignore", text, role)
 }

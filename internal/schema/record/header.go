@@ -174,12 +174,14 @@ func (d *Decoder) assignOtherColumns(h *header, columnByChannel map[int]int) {
 	for index := range h.fields {
 		f := &h.fields[index]
 		role, subject := d.rules.findColumnRole(f.name)
-		if h.roles[index] = role; role == table.RoleFault && subject != "" && !isBound[index] {
-			if found := d.addresses.findChannel(subject); found.channel >= 0 {
-				f.info, ownColumns[found.channel] = asErrorColumn(f.info), append(ownColumns[found.channel], index)
+		if h.roles[index] = role; isVerdictRole(role) && subject != "" {
+			if d.addErrorColumn(ownColumns, f, index, subject) {
 				continue
 			}
 			h.roles[index] = "" // It describes a value that is not read.
+		} else if subject, _ := splitErrorSuffix(f.name); !isBound[index] && role == "" &&
+			d.addErrorColumn(ownColumns, f, index, subject) {
+			continue
 		}
 		if parts := tagColumn.FindStringSubmatch(f.name); parts != nil && !isBound[index] {
 			if found := d.addresses.findChannel(parts[1]); found.channel >= 0 {
@@ -200,7 +202,7 @@ func (d *Decoder) assignOtherColumns(h *header, columnByChannel map[int]int) {
 		}
 	}
 	h.tag = findTagFields(h.fields, h.unbound, false)
-	d.markErrorColumns(h)
+	boundErrorColumns := d.markErrorColumns(h, isBound)
 	if len(h.bindings) == 0 {
 		return
 	}
@@ -210,7 +212,7 @@ func (d *Decoder) assignOtherColumns(h *header, columnByChannel map[int]int) {
 	})}
 	h.tag.quality = findRole(h.fields, shared.fields, recordQualityCount,
 		func(n *nameInfo) int { return n.qualityRank })
-	repeated = append(repeated, times)
+	repeated, shared.fields = append(repeated, times), append(shared.fields, boundErrorColumns...)
 	for position := range h.bindings {
 		b := &h.bindings[position]
 		b.quality, b.scope = h.tag.quality, shared

@@ -47,7 +47,7 @@ func (d *Decoder) findIDColumn(h *header) int {
 		return slices.IndexFunc(h.fields, func(f field) bool { return table.NormalizeName(f.name) == name })
 	}
 	column := findColumn("id")
-	if column < 0 || findColumn("iq") >= 0 || h.roles[column] == table.RoleIgnore || h.isLong() && column == h.tag.id ||
+	if column < 0 || findColumn("iq") >= 0 || h.roles[column] != "" || h.isLong() && column == h.tag.id ||
 		d.discoverOrigin == nil && !slices.Contains(h.unbound, column) {
 		return -1
 	}

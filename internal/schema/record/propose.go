@@ -111,6 +111,11 @@ func (d *Decoder) proposeMapping(roots []any) table.Mapping {
 			d.describeName(p.node.key).qualifier != machineQualifier {
 			role = table.RoleIgnore
 		}
+		if role == table.RoleFault && d.hasFraction[p.node.path] {
+			if role = table.RoleIgnore; len(d.addresses.selection) == 0 {
+				continue // It is a measurement, and can become a channel.
+			}
+		}
 		// A failed reading can have a structure where the others have their value.
 		if !slices.ContainsFunc(listPrefixes(p.entry)[1:], func(outer string) bool {
 			return roleByEntry[outer] == table.RoleValue

@@ -2,6 +2,7 @@ package record
 
 import (
 	"cmp"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -16,7 +17,7 @@ var (
 		`labels)$`)
 	valueKey = regexp.MustCompile(`(?i)^(body|(double|float|int(eger)?|bool(ean)?)_?value)$`)
 	faultKey = regexp.MustCompile(`(?i)^(is_?)?(err(or)?|fail(ed|ure)?|fault|exception|bad)` +
-		`_?(code|msg|message|text)?$`)
+		`[ _-]?(code|msg|message|text)?$`)
 	successKey   = regexp.MustCompile(`(?i)^(is_?)?(ok|success)$`)
 	singularKeys = strings.NewReplacer("qualities", "quality", "timestamps", "timestamp", "timestamp", "timestamp",
 		"times", "time")
@@ -171,6 +172,10 @@ func (p *proposer) proposeRole(n *jsonNode) (role table.Role, entry string) {
 		return "", ""
 	case table.RoleIdentity, table.RoleTag:
 		return role, n.path
+	case table.RoleFault:
+		if subject, _ := splitErrorSuffix(n.key); subject != "" && p.isChannel(n, subject) {
+			return role, joinPath(n.parent.path, "*") + n.key[len(subject):]
+		}
 	}
 	return role, p.findPath(n)
 }
@@ -192,7 +197,7 @@ func (p *proposer) classifyField(n *jsonNode, o *jsonObject) table.Role {
 		return table.RoleTag
 	case p.format.QualityField == table.NoField && qualityNode != nil:
 	case info.qualifier == invalidFlag,
-		faultKey.MatchString(n.key) && (isTag || !isNumber || mayBeCode || qualityNode != nil),
+		faultKey.MatchString(n.key) && (isTag || !isNumber || mayBeCode || qualityNode != nil), p.mayBeErrorCode(n),
 		quality.qualifier == statusCode && (isBadOPCUACode(n.text) || n.text == "0" && n.parent.parent != nil),
 		quality.qualifier == statusCode && n.text == "0" && isTag,
 		mayBeCode && info.qualifier == statusText && isBadOPCUACode(n.text):
@@ -230,6 +235,25 @@ func (p *proposer) classifyField(n *jsonNode, o *jsonObject) table.Role {
 		return ""
 	}
 	return table.RoleIgnore
+}
+
+// mayBeErrorCode reports whether n is a whole number other than 0, under a name such as "err" or "wind_err" that has
+// had no fraction.
+func (p *proposer) mayBeErrorCode(n *jsonNode) bool {
+	subject, suffix := splitErrorSuffix(n.key)
+	if p.ignoresPossibleRoles || !faultKey.MatchString(suffix) || subject != "" && !p.isChannel(n, subject) {
+		return false
+	}
+	code, isNumber := parseFaultCode(n.text)
+	if isNumber && code != math.Trunc(code) && !math.IsNaN(code) && len(p.hasFraction) < maxCachedNameCount {
+		p.hasFraction[strings.Clone(n.path)] = true
+	}
+	return n.kind != nullValue && isFaultSet(n.text) && (!isNumber || !p.hasFraction[n.path])
+}
+
+// isChannel reports whether a channel reads the field called key beside n.
+func (p *proposer) isChannel(n *jsonNode, key string) bool {
+	return p.addresses.findChannel(joinPath(n.parent.path, key)).channel >= 0
 }
 
 // isValueName reports whether name is the key or the tag of a reading in the document, or a channel's address.

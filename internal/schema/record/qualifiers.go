@@ -2,6 +2,7 @@ package record
 
 import (
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -104,13 +105,18 @@ func (d *Decoder) applyQualifiers(r *rawRecord, b binding, indexes []int, readin
 		var isInvalid bool
 		switch role {
 		case validFlag, invalidFlag:
-			isInvalid, _ = parseFlag(role, text)
+			var isFlag bool
+			if isInvalid, isFlag = parseFlag(role, text); !isFlag && r.header != nil && r.header.roles[index] == "" &&
+				d.refusesPossibleFaults() {
+				advisedRole := map[qualifier]table.Role{validFlag: table.RoleQuality, invalidFlag: table.RoleFault}[role]
+				return Reading{}, r.newError(index, newPossibleFaultError(text, advisedRole))
+			}
 		case statusText, statusCode, errorColumn:
 			if isInvalid = role != errorColumn && isBadStatus(role, text); isInvalid {
 				break
 			}
 			var err error
-			if isInvalid, err = d.checkErrorColumn(r, index); err != nil {
+			if isInvalid, err = d.checkErrorColumn(r, b, index); err != nil {
 				return Reading{}, r.newError(index, err)
 			} else if !isInvalid {
 				continue
@@ -127,7 +133,7 @@ func (d *Decoder) applyQualifiers(r *rawRecord, b binding, indexes []int, readin
 			continue
 		}
 		r.markUsed(index)
-		if isInvalid && (d.format.QualityField == "" || r.header != nil && r.header.roles[index] == table.RoleFault) {
+		if isInvalid && (d.format.QualityField == "" || r.header != nil && isVerdictRole(r.header.roles[index])) {
 			reading = NewFault(fmt.Errorf("the source reports %.40q in the field %.80q", text, r.fields[index].name))
 		}
 	}
@@ -139,14 +145,27 @@ func isBadStatus(role qualifier, text string) bool {
 	return badStatus.MatchString(text) || role == statusCode && isBadOPCUACode(text)
 }
 
-// parseFlag reads the text of a validFlag or an invalidFlag.
+// parseFlag reads the text of a validFlag or an invalidFlag. Access and Visual Basic write true as -1, and
+// a validFlag can count the valid samples of a mean.
 func parseFlag(role qualifier, text string) (isInvalid, isFlag bool) {
-	flag := commonWords[strings.ToLower(text)]
-	if text == "0" || text == "1" {
-		flag = NewReading(table.NewInt(int64(text[0] - '0')))
+	word := strings.ToLower(text)
+	number, isNumber := parseFaultCode(text)
+	if flag := commonWords[word]; flag.Quality == schema.Good {
+		number, isNumber = flag.Number.Float(), true
+	} else if letterIndex := slices.Index([]string{"f", "n", "t", "y", "j"}, word); letterIndex >= 0 {
+		number, isNumber = float64(min(letterIndex/2, 1)), true
 	}
-	isFlag = flag.Quality == schema.Good && (role == validFlag || role == invalidFlag)
-	return isFlag && (flag.Number.Float() == 0) == (role == validFlag), isFlag
+	switch {
+	case role != validFlag && role != invalidFlag:
+		return false, false
+	case isNumber && (number == 0 || math.Abs(number) == 1 || number > 0 && role == validFlag):
+		return (number == 0) == (role == validFlag), true
+	case badQuality.MatchString(text), word == "nok":
+		return true, true
+	}
+	isMissing := commonWords[word].Quality == schema.NoData || word == "nan"
+	return false, goodQuality.MatchString(text) || noFault.MatchString(text) && !isMissing ||
+		isMissing && role == invalidFlag
 }
 
 func (r *rawRecord) markUsed(indexes ...int) {

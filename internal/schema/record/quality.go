@@ -78,8 +78,7 @@ func isFaultSet(text string) bool {
 		return code != 0
 	}
 	isSet, isFlag := parseFlag(invalidFlag, text)
-	isEmpty := text == "" || noFault.MatchString(text) || commonWords[strings.ToLower(text)].Quality == schema.NoData
-	return isSet || !isFlag && !isEmpty && (!goodQuality.MatchString(text) || badQuality.MatchString(text))
+	return isSet || !isFlag && text != ""
 }
 
 // parseFaultCode takes a decimal point or comma.

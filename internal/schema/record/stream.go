@@ -104,6 +104,7 @@ func (s *Stream) Resume(decoder *Decoder, emit func(Record) error) error {
 		isRowNumber: previous.ids.isRowNumber, hasSeveralTimes: previous.ids.hasSeveralTimes,
 		assumesRowNumbers: previous.ids.assumesRowNumbers,
 	}
+	decoder.hasFraction = previous.hasFraction
 	decoder.qualities.goodValues = decoder.format.GoodQuality
 	decoder.times.unknownZone, decoder.assumedMark = previous.times.unknownZone, previous.assumedMark
 	if decoder.format.TimeFormat == previous.format.TimeFormat &&
