@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/base/clock"
@@ -88,6 +89,20 @@ type followedSite[Message any] struct {
 	isOutageReported bool
 	// isUnchecked means that a node can still refuse one of the site's patterns as misspelled.
 	isUnchecked bool
+	// lastIndex and lastEntryMs are those of the last message, also after the site's removal.
+	lastIndex   uint64
+	lastEntryMs int64
+}
+
+// recordProgress sets Missed on the snapshot with which a site returns, which no cursor has asked for.
+func (s *followedSite[Message]) recordProgress(progress *apiv1.Progress) {
+	if s.cursor == nil && s.lastIndex != 0 && progress.GetSnapshot() && progress.GetMissed() == nil {
+		progress.Missed = &apiv1.Missed{
+			AfterIndex: s.lastIndex, From: timestamppb.New(time.UnixMilli(s.lastEntryMs)),
+			ThroughIndex: progress.GetIndex(), To: timestamppb.New(time.UnixMilli(progress.GetEntryTimeMs())),
+		}
+	}
+	s.lastIndex, s.lastEntryMs = progress.GetIndex(), progress.GetEntryTimeMs()
 }
 
 func (s *followedSite[Message]) reportOutage(cause error) error {
@@ -203,6 +218,7 @@ func (f *follower[Request, Message]) receive(ctx context.Context, stream *failov
 			// This machine's clock stood still, as in a paused VM, so sentAt is no longer a valid base for ages.
 			return errRenew
 		}
+		site.recordProgress(progress)
 		site.cursor, site.isOutageReported, f.hasReceived = progress.GetCursor(), false, true
 		site.isUnchecked = false
 		f.client.session.Observe(progress)

@@ -31,7 +31,7 @@ type Update struct {
 	// Snapshot means that Rows holds every stream's current value, and that Announcements
 	// restates every lane that is widened, decimated or shed.
 	Snapshot bool
-	// Missed is set on a snapshot that replaces samples which no node held any longer.
+	// Missed is set on a snapshot that replaces samples which no node held any longer, or follows the site's removal.
 	Missed *apiv1.Missed
 	// Devices holds the devices that are new, or that replace one with the same name because its
 	// channels or stale limits changed. A snapshot lists every device.

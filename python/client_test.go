@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"math"
+	"net/http"
 	"net/http/httptest"
 	"sync"
 	"testing"
@@ -99,6 +100,30 @@ func TestOneSiteOfSeveralIsUnavailable(t *testing.T) {
 	c.Nodes[1].SetMode("holm", apitest.Isolated)
 	p.expect(`twins.get_values("*/*/x")`, "PartialError")
 	p.expect(`list(error.result), list(error.reasons)`, "(['fenmark/wtg1/x'], ['holm'])")
+}
+
+func TestReadLeavesANodeThatLacksASite(t *testing.T) {
+	t.Parallel()
+	c := apitest.NewFleet(t, 2, map[string][]int{apitest.Site: {0, 1}, "holm": {0, 1}})
+	for _, site := range []string{apitest.Site, "holm"} {
+		c.AddDevice(site, "wtg1", slowChannel)
+	}
+	c.Nodes[0].SetMode("holm", apitest.Isolated)
+	// This is the call behind get_values, with a hedge delay that no busy machine exceeds.
+	startInterpreter(t, "python3", ".", c.ListURLs()).
+		expect(`len(twins._pool.call("GetValues", {"streams": ["*/*/x"]}, 20)["values"])`, "2")
+}
+
+func TestStreamThatBreaksBetweenTwoMessagesIsAnError(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintln(writer, `{"device": "", "progress": 0, "chunks": []}`)
+		_ = http.NewResponseController(writer).Flush()
+		panic(http.ErrAbortHandler)
+	}))
+	defer server.Close()
+	startInterpreter(t, "python3", ".", []string{server.URL}).
+		expect(`list(twins._pool.nodes[0].read_finite_stream("StreamHistory", {}, "a", 20))`, "IncompleteRead")
 }
 
 func TestRevokedTwinIsRefused(t *testing.T) {

@@ -9,11 +9,6 @@
 | The documented Python subscriber ends when its twin restarts. | It exits with the error. The table after it describes resumption. |
 | Decoded history is outside `api_memory_mib`. | It is bounded by the 16 scans of a node. No exit from it has been seen, and it was not measured again. |
 | Timed-out reads sustained an overload at 30 sites. | Not run again. |
-
-## Open
-
-- A query of over 5 s keeps a cut-off twin's partial reply, because the client cannot tell a slow node from a silent one.
-- A Python subscription is one stream, so no twin serves it whole while a partition divides its sites. Trying the other twins, as Go does,
-  did not help in `client-python-stays-on-partitioned-twin`. It needs a stream per group of sites.
-- [A shorter limit](../bugs/reads/client-python-keeps-old-stale-limit.md) flags an unpacked subscriber's fresh value until its next sample. A field
-  with the new limit would end that, but would leave released clients calling a stale value fresh. So the safe error stays.
+| A mismatched page token gives HTTP 500. | Not reproduced: tokens of `GetHistory` and `GetWindows`, each sent to both and to `ListAnnouncements` with other patterns and ranges, gave a page or `invalid_argument`. |
+| Python's `read_history` waits up to 10 s for a silent twin. | That is its limit for a query, whose duration says nothing about the node. It then continues on another. |
+| A query of over 5 s keeps a cut-off twin's partial reply. | [Fixed](../bugs/reads/client-slow-read-across-sites-stays-on-cut-off-twin.md) for Go. Python gives the other twins as long as the first took, and 10 s; after that it raises `PartialError`. |

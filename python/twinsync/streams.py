@@ -21,7 +21,7 @@ class SiteUpdate:
     unavailable: str | None = None
     # The update holds the site's whole state.
     is_snapshot: bool = False
-    # The snapshot replaces changes that no node held any longer. History has their samples.
+    # The snapshot replaces changes that no node held any longer, or follows the site's removal. History has their samples.
     has_missed: bool = False
     # The site was restored or recovered. Its leases have ended, and its guards are those of the backup.
     has_new_epoch: bool = False
@@ -88,9 +88,9 @@ class Subscription:
             elif item is not None:
                 yield from self._apply(item)
 
-    def _mark_stale(self, stream: str) -> None:
+    def _replace_fields(self, stream: str, fields: Message) -> None:
         if value := self.values.get(stream):
-            self.values[stream] = dataclasses.replace(value, message=value.message | {"stale": True})
+            self.values[stream] = dataclasses.replace(value, message=value.message | fields)
 
     def _apply(self, received: Received) -> Iterator[Update]:
         message, progress = received.message, received.message["progress"]
@@ -112,9 +112,10 @@ class Subscription:
         for stream, value in list(self.values.items()) if any(is_shed.values()) else []:
             value_site, device, _ = stream.split("/")
             if value_site == site and is_shed.get((device, value.message["priority"])):
-                self._mark_stale(stream)
-        for stream in message["expiredStreams"]:
-            self._mark_stale(stream)
+                self._replace_fields(stream, {"stale": True})
+        limits = {limit["stream"]: limit for limit in message.get("staleLimits", [])}
+        for stream, fields in (dict.fromkeys(message["expiredStreams"], {"stale": True}) | limits).items():
+            self._replace_fields(stream, fields)
         yield Update(site, None, *read_flags(progress), message["announcements"], values)
 
 

@@ -8,7 +8,7 @@ import queue
 import ssl
 import threading
 import urllib.parse
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from .errors import Message, UnavailableError, convert_error
@@ -17,6 +17,9 @@ from .values import read_clock
 # A node with a quorum answers, or sends a heartbeat, within this time and two round trips.
 SILENCE_TIMEOUT_S = 0.3
 CONNECT_TIMEOUT_S = 2.0
+READ_SIZE = 1 << 16
+# After no node had a reply with every site, a call takes the first partial one for this long.
+SEARCH_INTERVAL_S = 5.0
 REVOKED_PREFIX = "# revoked: "
 SITE_HEADER = "Twinsync-Site"
 NETWORK_ERRORS = (OSError, http.client.HTTPException, json.JSONDecodeError)
@@ -29,18 +32,25 @@ def is_loopback(host: str) -> bool:
         return host == "localhost"
 
 
-def format_site_header(site: str) -> bytes:
+def format_site_header(sites: Sequence[str]) -> bytes:
     """Percent-encodes a name that has a comma or a space. A twin reads the header as UTF-8."""
-    return (urllib.parse.quote(site, safe="") if {",", " "} & set(site) else site).encode()
+    return ",".join(urllib.parse.quote(site, safe="") if {",", " "} & set(site) else site for site in sites).encode()
 
 
 def read_messages(response: http.client.HTTPResponse) -> Iterator[Message]:
+    """Uses read1, because readline takes a connection that breaks between two chunks for the response's end."""
     with response:
-        for line in response:
-            message = json.loads(line)
-            if "error" in message:
-                raise convert_error(message["error"])
-            yield message
+        parts: list[bytes] = []
+        while data := response.read1(READ_SIZE):
+            *line_ends, rest = data.split(b"\n")
+            for line_end in line_ends:
+                message, parts = json.loads(b"".join([*parts, line_end])), []
+                if "error" in message:
+                    raise convert_error(message["error"])
+                yield message
+            parts.append(rest)
+        if any(parts):
+            raise http.client.IncompleteRead(b"".join(parts))
 
 
 class Trust:
@@ -86,12 +96,13 @@ class Node:
         return connection
 
     def _send(
-        self, connection: http.client.HTTPConnection, method: str, request: Message, timeout_s: float, site: str = ""
+        self, connection: http.client.HTTPConnection, method: str, request: Message, timeout_s: float,
+        sites: Sequence[str] = (),
     ) -> http.client.HTTPResponse:
-        """Restricts the request to site, unless that is empty."""
+        """Restricts the request to sites, unless that is empty."""
         connection.sock.settimeout(timeout_s)
         path = f"{self._address.path.rstrip('/')}/twinsync.v1.TwinService/{method}"
-        headers: dict[str, str | bytes] = {**self._headers, SITE_HEADER: format_site_header(site)} if site else {**self._headers}
+        headers: dict[str, str | bytes] = {**self._headers, SITE_HEADER: format_site_header(sites)} if sites else {**self._headers}
         connection.request("POST", path, json.dumps(request, allow_nan=False).encode(), headers)
         response = connection.getresponse()
         if response.status == http.HTTPStatus.OK:
@@ -118,11 +129,13 @@ class Node:
             self._idle.append(connection)
         return reply
 
-    def read_stream(self, method: str, request: Message, timeout_s: float) -> Iterator[tuple[Message, float]]:
+    def read_stream(
+        self, method: str, request: Message, timeout_s: float, sites: Sequence[str] = ()
+    ) -> Iterator[tuple[Message, float]]:
         """Yields each message with a time before that of the request. It ends only with an error."""
         with contextlib.closing(self._connect()) as connection:
             sent_at, stream_socket = read_clock(), connection.sock
-            for message in read_messages(self._send(connection, method, request, timeout_s + 5 * self.round_trip_s)):
+            for message in read_messages(self._send(connection, method, request, timeout_s + 5 * self.round_trip_s, sites)):
                 yield message, sent_at
                 stream_socket.settimeout(SILENCE_TIMEOUT_S + 2 * self.round_trip_s)
         raise UnavailableError("the stream has ended")
@@ -130,7 +143,7 @@ class Node:
     def read_finite_stream(self, method: str, request: Message, site: str, timeout_s: float) -> Iterator[Message]:
         """Yields each message of one site. It fails after timeout_s of silence."""
         with contextlib.closing(self._connect()) as connection:
-            yield from read_messages(self._send(connection, method, request, timeout_s, site))
+            yield from read_messages(self._send(connection, method, request, timeout_s, [site]))
 
     def close(self) -> None:
         while self._idle:
@@ -144,6 +157,7 @@ class Pool:
         self.nodes = nodes
         self._timeout_s = timeout_s
         self._preferred = 0
+        self._search_at = 0.0
 
     def list_nodes(self) -> list[Node]:
         preferred = self._preferred
@@ -161,7 +175,9 @@ class Pool:
 
         untried, deadline = self.list_nodes(), read_clock() + self._timeout_s
         failures: list[str] = []
-        while len(failures) < len(self.nodes) and (remaining_s := deadline - read_clock()) > 0:
+        # A node that is cut off from its peers lacks sites that another serves.
+        partial_replies: list[tuple[Node, Message]] = []
+        while len(failures) + len(partial_replies) < len(self.nodes) and (remaining_s := deadline - read_clock()) > 0:
             if untried:
                 remaining_s = min(remaining_s, hedge_delay_s + 2 * untried[0].round_trip_s)
                 threading.Thread(target=attempt, args=(untried.pop(0),), daemon=True).start()
@@ -170,11 +186,22 @@ class Pool:
             except queue.Empty:
                 continue
             if not isinstance(outcome, Exception):
-                self._preferred = self.nodes.index(node)
-                return outcome
-            if not isinstance(outcome, (UnavailableError, *NETWORK_ERRORS)):
+                if not outcome.get("unavailableSites") or read_clock() < self._search_at:
+                    self._preferred = self.nodes.index(node)
+                    return outcome
+                if not partial_replies:
+                    # Each other node gets as long as this one has taken, and its hedge delay.
+                    elapsed_s = self._timeout_s - (deadline - read_clock())
+                    deadline = min(deadline, read_clock() + elapsed_s + hedge_delay_s * max(len(untried), 1))
+                partial_replies.append((node, outcome))
+            elif isinstance(outcome, (UnavailableError, *NETWORK_ERRORS)) or partial_replies:
+                failures.append(f"{node.url}: {outcome}")
+            else:
                 raise outcome
-            failures.append(f"{node.url}: {outcome}")
+        if partial_replies:
+            node, reply = min(partial_replies, key=lambda partial: len(partial[1]["unavailableSites"]))
+            self._preferred, self._search_at = self.nodes.index(node), read_clock() + SEARCH_INTERVAL_S
+            return reply
         if len(failures) < len(self.nodes):
             failures.append(f"no answer within {self._timeout_s} s")
         raise UnavailableError("; ".join(failures))

@@ -546,8 +546,11 @@ type SubscribeResponse struct {
 	ExpiredStreams []string `protobuf:"bytes,7,rep,name=expired_streams,json=expiredStreams,proto3" json:"expired_streams,omitempty"`
 	// With packed: the names of the devices whose new channel list has no selected channel.
 	RemovedDevices []string `protobuf:"bytes,8,rep,name=removed_devices,json=removedDevices,proto3" json:"removed_devices,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Without packed: the streams whose held value is valid, and has another limit or priority from now on. A client that
+	// applies these need not treat them as stale, although expired_streams also names those with a shorter limit.
+	StaleLimits   []*StaleLimit `protobuf:"bytes,9,rep,name=stale_limits,json=staleLimits,proto3" json:"stale_limits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubscribeResponse) Reset() {
@@ -636,6 +639,74 @@ func (x *SubscribeResponse) GetRemovedDevices() []string {
 	return nil
 }
 
+func (x *SubscribeResponse) GetStaleLimits() []*StaleLimit {
+	if x != nil {
+		return x.StaleLimits
+	}
+	return nil
+}
+
+// StaleLimit replaces two fields of the held Value of a stream.
+type StaleLimit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stream        string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	StaleAfter    *durationpb.Duration   `protobuf:"bytes,2,opt,name=stale_after,json=staleAfter,proto3" json:"stale_after,omitempty"`
+	Priority      Priority               `protobuf:"varint,3,opt,name=priority,proto3,enum=twinsync.v1.Priority" json:"priority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StaleLimit) Reset() {
+	*x = StaleLimit{}
+	mi := &file_twinsync_v1_subscription_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StaleLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StaleLimit) ProtoMessage() {}
+
+func (x *StaleLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_subscription_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StaleLimit.ProtoReflect.Descriptor instead.
+func (*StaleLimit) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_subscription_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *StaleLimit) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *StaleLimit) GetStaleAfter() *durationpb.Duration {
+	if x != nil {
+		return x.StaleAfter
+	}
+	return nil
+}
+
+func (x *StaleLimit) GetPriority() Priority {
+	if x != nil {
+		return x.Priority
+	}
+	return Priority_PRIORITY_UNSPECIFIED
+}
+
 type GetSnapshotResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For each site, the first message of a packed subscription, without a cursor or announcements.
@@ -650,7 +721,7 @@ type GetSnapshotResponse struct {
 
 func (x *GetSnapshotResponse) Reset() {
 	*x = GetSnapshotResponse{}
-	mi := &file_twinsync_v1_subscription_proto_msgTypes[7]
+	mi := &file_twinsync_v1_subscription_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +733,7 @@ func (x *GetSnapshotResponse) String() string {
 func (*GetSnapshotResponse) ProtoMessage() {}
 
 func (x *GetSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_subscription_proto_msgTypes[7]
+	mi := &file_twinsync_v1_subscription_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +746,7 @@ func (x *GetSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*GetSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_subscription_proto_rawDescGZIP(), []int{7}
+	return file_twinsync_v1_subscription_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetSnapshotResponse) GetSites() []*SubscribeResponse {
@@ -753,7 +824,7 @@ const file_twinsync_v1_subscription_proto_rawDesc = "" +
 	"\x10SubscribeRequest\x12\x18\n" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x12\x18\n" +
 	"\acursors\x18\x02 \x03(\fR\acursors\x12\x16\n" +
-	"\x06packed\x18\x03 \x01(\bR\x06packed\"\xf7\x02\n" +
+	"\x06packed\x18\x03 \x01(\bR\x06packed\"\xb3\x03\n" +
 	"\x11SubscribeResponse\x121\n" +
 	"\bprogress\x18\x01 \x01(\v2\x15.twinsync.v1.ProgressR\bprogress\x12-\n" +
 	"\alayouts\x18\x02 \x03(\v2\x13.twinsync.v1.LayoutR\alayouts\x12-\n" +
@@ -762,7 +833,14 @@ const file_twinsync_v1_subscription_proto_rawDesc = "" +
 	"\x04rows\x18\x05 \x01(\fR\x04rows\x12*\n" +
 	"\x06values\x18\x06 \x03(\v2\x12.twinsync.v1.ValueR\x06values\x12'\n" +
 	"\x0fexpired_streams\x18\a \x03(\tR\x0eexpiredStreams\x12'\n" +
-	"\x0fremoved_devices\x18\b \x03(\tR\x0eremovedDevices\"\xe9\x01\n" +
+	"\x0fremoved_devices\x18\b \x03(\tR\x0eremovedDevices\x12:\n" +
+	"\fstale_limits\x18\t \x03(\v2\x17.twinsync.v1.StaleLimitR\vstaleLimits\"\x93\x01\n" +
+	"\n" +
+	"StaleLimit\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x12:\n" +
+	"\vstale_after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"staleAfter\x121\n" +
+	"\bpriority\x18\x03 \x01(\x0e2\x15.twinsync.v1.PriorityR\bpriority\"\xe9\x01\n" +
 	"\x13GetSnapshotResponse\x124\n" +
 	"\x05sites\x18\x01 \x03(\v2\x1e.twinsync.v1.SubscribeResponseR\x05sites\x12C\n" +
 	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\x127\n" +
@@ -783,7 +861,7 @@ func file_twinsync_v1_subscription_proto_rawDescGZIP() []byte {
 	return file_twinsync_v1_subscription_proto_rawDescData
 }
 
-var file_twinsync_v1_subscription_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_twinsync_v1_subscription_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_twinsync_v1_subscription_proto_goTypes = []any{
 	(*Progress)(nil),              // 0: twinsync.v1.Progress
 	(*Missed)(nil),                // 1: twinsync.v1.Missed
@@ -792,39 +870,43 @@ var file_twinsync_v1_subscription_proto_goTypes = []any{
 	(*Device)(nil),                // 4: twinsync.v1.Device
 	(*SubscribeRequest)(nil),      // 5: twinsync.v1.SubscribeRequest
 	(*SubscribeResponse)(nil),     // 6: twinsync.v1.SubscribeResponse
-	(*GetSnapshotResponse)(nil),   // 7: twinsync.v1.GetSnapshotResponse
-	(*timestamppb.Timestamp)(nil), // 8: google.protobuf.Timestamp
-	(Priority)(0),                 // 9: twinsync.v1.Priority
-	(Kind)(0),                     // 10: twinsync.v1.Kind
-	(*durationpb.Duration)(nil),   // 11: google.protobuf.Duration
-	(*Announcement)(nil),          // 12: twinsync.v1.Announcement
-	(*Value)(nil),                 // 13: twinsync.v1.Value
-	(*SiteError)(nil),             // 14: twinsync.v1.SiteError
-	(*ReadPosition)(nil),          // 15: twinsync.v1.ReadPosition
+	(*StaleLimit)(nil),            // 7: twinsync.v1.StaleLimit
+	(*GetSnapshotResponse)(nil),   // 8: twinsync.v1.GetSnapshotResponse
+	(*timestamppb.Timestamp)(nil), // 9: google.protobuf.Timestamp
+	(Priority)(0),                 // 10: twinsync.v1.Priority
+	(Kind)(0),                     // 11: twinsync.v1.Kind
+	(*durationpb.Duration)(nil),   // 12: google.protobuf.Duration
+	(*Announcement)(nil),          // 13: twinsync.v1.Announcement
+	(*Value)(nil),                 // 14: twinsync.v1.Value
+	(*SiteError)(nil),             // 15: twinsync.v1.SiteError
+	(*ReadPosition)(nil),          // 16: twinsync.v1.ReadPosition
 }
 var file_twinsync_v1_subscription_proto_depIdxs = []int32{
 	1,  // 0: twinsync.v1.Progress.missed:type_name -> twinsync.v1.Missed
-	8,  // 1: twinsync.v1.Missed.from:type_name -> google.protobuf.Timestamp
-	8,  // 2: twinsync.v1.Missed.to:type_name -> google.protobuf.Timestamp
-	9,  // 3: twinsync.v1.Channel.priority:type_name -> twinsync.v1.Priority
-	10, // 4: twinsync.v1.Channel.kind:type_name -> twinsync.v1.Kind
-	11, // 5: twinsync.v1.Channel.interval:type_name -> google.protobuf.Duration
-	11, // 6: twinsync.v1.Channel.stale_after:type_name -> google.protobuf.Duration
-	11, // 7: twinsync.v1.Channel.time_resolution:type_name -> google.protobuf.Duration
+	9,  // 1: twinsync.v1.Missed.from:type_name -> google.protobuf.Timestamp
+	9,  // 2: twinsync.v1.Missed.to:type_name -> google.protobuf.Timestamp
+	10, // 3: twinsync.v1.Channel.priority:type_name -> twinsync.v1.Priority
+	11, // 4: twinsync.v1.Channel.kind:type_name -> twinsync.v1.Kind
+	12, // 5: twinsync.v1.Channel.interval:type_name -> google.protobuf.Duration
+	12, // 6: twinsync.v1.Channel.stale_after:type_name -> google.protobuf.Duration
+	12, // 7: twinsync.v1.Channel.time_resolution:type_name -> google.protobuf.Duration
 	2,  // 8: twinsync.v1.Layout.channels:type_name -> twinsync.v1.Channel
 	0,  // 9: twinsync.v1.SubscribeResponse.progress:type_name -> twinsync.v1.Progress
 	3,  // 10: twinsync.v1.SubscribeResponse.layouts:type_name -> twinsync.v1.Layout
 	4,  // 11: twinsync.v1.SubscribeResponse.devices:type_name -> twinsync.v1.Device
-	12, // 12: twinsync.v1.SubscribeResponse.announcements:type_name -> twinsync.v1.Announcement
-	13, // 13: twinsync.v1.SubscribeResponse.values:type_name -> twinsync.v1.Value
-	6,  // 14: twinsync.v1.GetSnapshotResponse.sites:type_name -> twinsync.v1.SubscribeResponse
-	14, // 15: twinsync.v1.GetSnapshotResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	15, // 16: twinsync.v1.GetSnapshotResponse.positions:type_name -> twinsync.v1.ReadPosition
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	13, // 12: twinsync.v1.SubscribeResponse.announcements:type_name -> twinsync.v1.Announcement
+	14, // 13: twinsync.v1.SubscribeResponse.values:type_name -> twinsync.v1.Value
+	7,  // 14: twinsync.v1.SubscribeResponse.stale_limits:type_name -> twinsync.v1.StaleLimit
+	12, // 15: twinsync.v1.StaleLimit.stale_after:type_name -> google.protobuf.Duration
+	10, // 16: twinsync.v1.StaleLimit.priority:type_name -> twinsync.v1.Priority
+	6,  // 17: twinsync.v1.GetSnapshotResponse.sites:type_name -> twinsync.v1.SubscribeResponse
+	15, // 18: twinsync.v1.GetSnapshotResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	16, // 19: twinsync.v1.GetSnapshotResponse.positions:type_name -> twinsync.v1.ReadPosition
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_subscription_proto_init() }
@@ -840,7 +922,7 @@ func file_twinsync_v1_subscription_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsync_v1_subscription_proto_rawDesc), len(file_twinsync_v1_subscription_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -318,6 +318,7 @@ func (r *relay[Request, Message]) forward(
 	}
 	stream := failover.Follower[Request, Message]{
 		Pool: pool, Method: r.method, Timeout: failover.SilenceTimeout, IsHedged: true,
+		HasGap: func(message *Message) bool { return r.getProgress(message).GetMissed() != nil },
 	}
 	defer stream.Close()
 	var sendErr error

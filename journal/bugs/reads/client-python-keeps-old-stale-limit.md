@@ -11,5 +11,4 @@ fresh at an age of 17 s. Its reproduction is `client-python-keeps-old-stale-limi
 
 **Test.** `TestUnpackedValueExpiresWhenItsLimitIsShortened`.
 
-**Cost.** The value is stale until its next sample, even within the new limit. After a limit is lengthened, the held value still turns stale
-at the former one.
+**Cost.** For a released client, the value is stale until its next sample. [A further field](client-python-flags-fresh-value-after-shorter-interval.md) ends that for others.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/base/clock"
@@ -98,17 +99,21 @@ func (f *sampleFeed) addBatches(batches []*twin.Batch) (count int, hasChanges bo
 	defer f.encoder.mutex.Unlock()
 	for _, batch := range batches {
 		// A message's devices and announcements precede all of its samples, so they must not
-		// join the samples of an earlier batch. Its expired streams follow all of its samples.
+		// join the samples of an earlier batch. Its expired streams and limits follow all of its samples.
 		mustLead := len(batch.Devices)+len(batch.Announcements) > 0
-		if (mustLead && f.hasSamples()) || len(f.message.ExpiredStreams) > 0 || len(f.rows) >= maxMessageSize ||
+		if (mustLead && f.hasSamples()) || f.hasTrailer() || len(f.rows) >= maxMessageSize ||
 			len(f.values)+len(f.message.Announcements) >= maxUnpackedStreamCount {
 			break
 		}
 		f.addBatch(batch)
 		count++
 	}
-	changeCount := len(f.message.Devices) + len(f.message.Announcements) + len(f.message.ExpiredStreams)
-	return count, f.hasSamples() || changeCount > 0, nil
+	changeCount := len(f.message.Devices) + len(f.message.Announcements)
+	return count, f.hasSamples() || f.hasTrailer() || changeCount > 0, nil
+}
+
+func (f *sampleFeed) hasTrailer() bool {
+	return len(f.message.ExpiredStreams)+len(f.message.StaleLimits) > 0
 }
 
 // addExpiredStreams names the selected streams whose values the subscriber must stop ageing after batch.
@@ -125,6 +130,14 @@ func (f *sampleFeed) addExpiredStreams(batch *twin.Batch) {
 	if len(batch.Replaced) == 0 {
 		return
 	}
+	// Backfill has contradicted these values, which no limit makes fresh.
+	contradicted := slices.Sorted(slices.Values(f.message.ExpiredStreams))
+	defer func() {
+		f.message.StaleLimits = slices.DeleteFunc(f.message.StaleLimits, func(limit *apiv1.StaleLimit) bool {
+			_, isContradicted := slices.BinarySearch(contradicted, limit.Stream)
+			return isContradicted
+		})
+	}()
 	lanesByDevice := map[string][schema.PriorityCount]*twin.LaneValues{}
 	for index, lane := range batch.Restated {
 		lanes := lanesByDevice[lane.Device.Name]
@@ -140,9 +153,12 @@ func (f *sampleFeed) addExpiredStreams(batch *twin.Batch) {
 		device := lanes[schema.High].Device
 		for _, channel := range channels {
 			index, found := device.Schema.FindChannel(old.Schema.Channels[channel].Name)
-			if !found || lanes[device.Schema.Channels[index].Priority].
-				Values[device.Schema.LaneIndexes[index]].OriginMs == clock.UnknownOriginMs ||
-				f.holdsLongerLimit(&old.Schema.Channels[channel], &device.Schema.Channels[index]) {
+			var value *twin.Value
+			if found {
+				value = &lanes[device.Schema.Channels[index].Priority].Values[device.Schema.LaneIndexes[index]]
+			}
+			if !found || value.OriginMs == clock.UnknownOriginMs ||
+				!f.isPacked && f.addStaleLimit(device, index, &old.Schema.Channels[channel], value) {
 				addStream(old, channel)
 			}
 		}
@@ -152,11 +168,17 @@ func (f *sampleFeed) addExpiredStreams(batch *twin.Batch) {
 	}
 }
 
-// holdsLongerLimit reports whether the subscriber's value of old would stay fresh for longer than next allows. Only a
-// packed subscriber gets a limit without a value.
-func (f *sampleFeed) holdsLongerLimit(old, next *schema.Channel) bool {
-	limits := f.site.Twin.GetConfig().LagLimits
-	return !f.isPacked && next.StaleAfter(limits) < old.StaleAfter(limits)
+// addStaleLimit tells an unpacked subscriber, which has no layouts, how a channel of device differs from old. It reports
+// whether a subscriber that ignores this would keep value fresh for too long.
+func (f *sampleFeed) addStaleLimit(device *twin.Device, channel int, old *schema.Channel, value *twin.Value) bool {
+	next, limits := &device.Schema.Channels[channel], f.site.Twin.GetConfig().LagLimits
+	stream, limit := pattern.JoinStream(f.site.Name, device.Name, next.Name), next.StaleAfter(limits)
+	if (limit != old.StaleAfter(limits) || next.Priority != old.Priority) && !value.Shed {
+		f.message.StaleLimits = append(f.message.StaleLimits, &apiv1.StaleLimit{
+			Stream: stream, StaleAfter: durationpb.New(limit), Priority: convert.Priority(next.Priority),
+		})
+	}
+	return limit < old.StaleAfter(limits)
 }
 
 func (f *sampleFeed) addBatch(batch *twin.Batch) {
