@@ -96,8 +96,8 @@ func (d *Decoder) markErrorColumns(h *header, isBound map[int]bool) (bound []int
 	return bound
 }
 
-// checkErrorColumn reports whether the mapping makes the column at index a fault of b. Without a role there, a cell that
-// may mark a failed reading is an error.
+// checkErrorColumn reports whether the mapping makes the column at index a fault of b. Without a role there, a cell
+// that may mark a failed reading is an error.
 func (d *Decoder) checkErrorColumn(r *rawRecord, b binding, index int) (isFault bool, _ error) {
 	if r.header == nil || index == b.field {
 		return false, nil

@@ -108,8 +108,8 @@ func (d *Decoder) applyQualifiers(r *rawRecord, b binding, indexes []int, readin
 			var isFlag bool
 			if isInvalid, isFlag = parseFlag(role, text); !isFlag && r.header != nil && r.header.roles[index] == "" &&
 				d.refusesPossibleFaults() {
-				advisedRole := map[qualifier]table.Role{validFlag: table.RoleQuality, invalidFlag: table.RoleFault}[role]
-				return Reading{}, r.newError(index, newPossibleFaultError(text, advisedRole))
+				advisedRoles := map[qualifier]table.Role{validFlag: table.RoleQuality, invalidFlag: table.RoleFault}
+				return Reading{}, r.newError(index, newPossibleFaultError(text, advisedRoles[role]))
 			}
 		case statusText, statusCode, errorColumn:
 			if isInvalid = role != errorColumn && isBadStatus(role, text); isInvalid {

@@ -168,8 +168,8 @@ func (f *sampleFeed) addExpiredStreams(batch *twin.Batch) {
 	}
 }
 
-// addStaleLimit tells an unpacked subscriber, which has no layouts, how a channel of device differs from old. It reports
-// whether a subscriber that ignores this would keep value fresh for too long.
+// addStaleLimit tells an unpacked subscriber, which has no layouts, how a channel of device differs from old. It
+// reports whether a subscriber that ignores this would keep value fresh for too long.
 func (f *sampleFeed) addStaleLimit(device *twin.Device, channel int, old *schema.Channel, value *twin.Value) bool {
 	next, limits := &device.Schema.Channels[channel], f.site.Twin.GetConfig().LagLimits
 	stream, limit := pattern.JoinStream(f.site.Name, device.Name, next.Name), next.StaleAfter(limits)
