@@ -208,3 +208,12 @@ func TestApplyRefusesASiteBeyondItsLimits(t *testing.T) {
 	_, err = prepareEdit(t, nil, "names: [", "names: ["+listItems("d%d", 16383))
 	expectText(t, fmt.Sprint(err), "devices has 16385 names")
 }
+
+func TestOrdinaryMatchOfAWildcardBesideAnExpressionRuleIsWatched(t *testing.T) {
+	directory := expect.Must(createDeployment(t, "channel,bound,max_bound,priority\noil,1,1,high\nrpm,1,1,high\n"))
+	editFile(t, filepath.Join(directory, PlanName), "  link_kbps:", "  alarms: [{name: any, condition: '*oil != 0'}, "+
+		"{name: other, condition: 'r* != 0'}, {name: fault_oil, condition: oil > 80 and oil < 90}]\n  link_kbps:")
+	expect.Must(Apply(directory, nil))
+	expect.Equal(t, "watched channels", loadTwin(t, directory).Planned["fenmark"].WatchedChannels,
+		[]alarmrule.WatchedChannels{{Devices: []string{"wtg1", "wtg2"}, Channels: []string{"fault_oil", "oil"}}})
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 )
 
@@ -49,9 +50,20 @@ func listWatchedChannels(site *Site) (result []alarmrule.WatchedChannels, _ erro
 		}
 		for _, rule := range rules {
 			streams := rule.Set.Pattern
-			if _, found := list.FindChannel(string(streams.Channel)); found &&
-				slices.ContainsFunc(group.Names, streams.Device.Match) {
+			if !slices.ContainsFunc(group.Names, streams.Device.Match) {
+				continue
+			}
+			if _, found := list.FindChannel(string(streams.Channel)); found {
 				channels = append(channels, string(streams.Channel))
+			} else if slices.ContainsFunc(rules, func(other *alarmrule.Compiled) bool {
+				return other.ChannelExpression != "" && streams.Channel.Match(other.Name)
+			}) {
+				// One ordinary match tells the twins that the wildcard is not meant for expression rules.
+				if index := slices.IndexFunc(list.Channels, func(channel schema.Channel) bool {
+					return streams.Channel.Match(channel.Name) && !group.isRuleChannel(&channel)
+				}); index >= 0 {
+					channels = append(channels, list.Channels[index].Name)
+				}
 			}
 		}
 		if channels = slices.Compact(slices.Sorted(slices.Values(channels))); len(channels) == 0 {

@@ -184,3 +184,22 @@ func TestDeployedWildcardSelectsExpressionRulesOfLaterDevicesUntilItHasAnotherSt
 		expect.Equal(t, "streams beside an ordinary channel", listStreams(), []string{"b/humidity"})
 	}
 }
+
+func TestWildcardWithAnotherPlannedStreamSkipsExpressionRulesOnANewSite(t *testing.T) {
+	config := newExpressionConfig(1, "oil > 1")
+	config.Rules = append(config.Rules, alarmrule.Rule{Name: "cold", Condition: "h* < 1"})
+	config.WatchedChannels = append(config.WatchedChannels,
+		alarmrule.WatchedChannels{Devices: []string{"b"}, Channels: []string{"humidity"}})
+	for _, isActivatedFirst := range []bool{false, true} {
+		f := newFixture(t, Options{})
+		if !isActivatedFirst {
+			f.commitConfig(config)
+		}
+		f.applyInput(Input{Capabilities: capability.AlarmEpisodes})
+		f.commitConfig(config)
+		segment := f.addDevice("a", oilChannel, newExpressionChannel("oil > 1")).startSegment(schema.High, false)
+		f.nowMs += tickMs
+		f.save(segment.encodeNumber(f.nowMs, 0))
+		f.expectAlarms(t)
+	}
+}

@@ -9,7 +9,9 @@
 **Fix.** A rule without a stream at the activation, or a new one in an epoch's first plan, selects such channels until any device gives it another stream.
 All devices are then bound again.
 
-**Cost.** A twin cannot tell which release has signed a plan. So on a new site with several kinds of device, a wildcard compares an expression rule's
-channel until the first device with an ordinary match registers. That can raise a false alarm, which was preferred to a missed one.
+**Its own bug.** On a new site with several kinds of device, a wildcard then compared an expression rule's channel until the first device with an ordinary match
+had registered. An independent, model-made test of the fix showed that false critical alarm: `fixes-new-site-wildcard-raises-false-alarm`. `apply` now lists one
+ordinary match of such a wildcard among the plan's watched channels, which every release accepts. Under a plan that 0.5.0 has signed, the rule behaves as in 0.5.0 until then.
 
-**Test.** `TestDeployedWildcardSelectsExpressionRulesOfLaterDevicesUntilItHasAnotherStream`.
+**Tests.** `TestDeployedWildcardSelectsExpressionRulesOfLaterDevicesUntilItHasAnotherStream`, `TestWildcardWithAnotherPlannedStreamSkipsExpressionRulesOnANewSite` and
+`TestOrdinaryMatchOfAWildcardBesideAnExpressionRuleIsWatched`.

@@ -44,7 +44,21 @@ func (e *Engine) setRules(byName map[string]*rule) {
 		present := byName[former.name]
 		return (present == nil || present.ChannelExpression == "") && e.isWatchedChannel(former.name)
 	})
+	for _, r := range byName {
+		if r.ruleChannelPolicy == selectUntilOtherStream && e.hasOtherPlannedStream(r, byName) {
+			r.ruleChannelPolicy = skipRuleChannels
+		}
+	}
 	e.rules = e.newRuleSet(byName)
+}
+
+// hasOtherPlannedStream reports whether r selects a watched channel that is not that of a rule in byName.
+func (e *Engine) hasOtherPlannedStream(r *rule, byName map[string]*rule) bool {
+	return slices.ContainsFunc(e.watchedChannels, func(watched alarmrule.WatchedChannels) bool {
+		return slices.ContainsFunc(watched.Channels, func(name string) bool {
+			return r.Set.Pattern.Channel.Match(name) && (byName[name] == nil || byName[name].ChannelExpression == "")
+		}) && slices.ContainsFunc(watched.Devices, r.Set.Pattern.Device.Match)
+	})
 }
 
 func (e *Engine) isWatchedChannel(name string) bool {
@@ -86,7 +100,7 @@ func (e *Engine) hideRuleChannels(devices []DeviceInfo) {
 	for _, r := range e.rules.byName {
 		r.ruleChannelPolicy = selectUntilOtherStream
 	}
-	e.rules = e.newRuleSet(e.rules.byName)
+	e.setRules(e.rules.byName)
 	e.updateRuleChannelPolicies(devices)
 	for _, info := range devices {
 		for _, m := range e.rules.listMatches(info.Name, info.Schema) {
