@@ -36,7 +36,7 @@ made no progress before `bench` gave up, so its history was incomplete. With thr
 
 On two cores both classes were shed. With seed 23 most of the stale time was in the first 40 s, and one part reported 1,446 `pending` gaps at the ends of streams, whose devices had stopped while they were shed.
 With seed 28 all twins reached the highest level, and the fleet did not recover until the load ended. The two runs differ in the build and in the withheld cores, so a regression is not ruled out.
-With four fifths of the fleet, an earlier build kept 95% on two cores and 99.3 to 99.5% on three.
+The two builds were later alternated on a scaled fleet; see [below](#the-two-builds-on-a-scaled-fleet). With four fifths of the fleet, an earlier build kept 95% on two cores and 99.3 to 99.5% on three.
 
 | Cores, from profiles of 10 s | `Apply` | Point reads and HTTP | Subscriptions | Raft | Log and history | Link | The rest | Total |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -45,6 +45,18 @@ With four fifths of the fleet, an earlier build kept 95% on two cores and 99.3 t
 | The same, zone `b` | 1.12 | 0.52 | 0.01 | 0.31 | 0.13 | 0.19 | 0.19 | 2.48 |
 
 The link and point reads take four times as much on the collapsed twin.
+
+### The two builds on a scaled fleet
+
+130 sites of at most 150 devices, on twins of one core each, 20 ms apart, for 50 s with seed 31. The machine had 32 idle AMD EPYC cores, and the builds alternated.
+
+| Build | `high` fresh, % | `normal` live, % | Backfill afterwards, s |
+| --- | --- | --- | --- |
+| 28ff7b54 | 90.27, 99.93, 99.98 | 21, 72, 65 | 65, 36, 39 |
+| d3dfd82d | No report within 190 s, 99.90, 99.98 | 67, 46 | 69, 85 |
+
+`high` shows no regression at this load, which is less than twice what fits, since nothing stayed shed. The later build takes about twice as long to
+backfill afterwards. The slower fall of the level after a relapse would explain that, but it was not traced.
 
 ## The table, with 8 cores
 

@@ -89,6 +89,13 @@ J52 to J55, J57 to J61, the device in J62, and D16 were not reproduced.
 
 The report of a shed lane's reading in no gap belongs to [the rows](rows.md).
 
+## Leads of a test of upgrades
+
+| Lead | State |
+| --- | --- |
+| If all three replicas of the catalog lose their disks seconds after it has left a fourth twin, `restore --replace-site` succeeds, but `/readyz` and `rollout` keep failing. | By reading, the fourth twin's former copy keeps a new catalog from being created. `status` names the catalog. `recover` on that twin was not tried. |
+| During a return to 0.5.0 by a restore, a twin that came back with an activated site made the others exit. | Seen once. It is the documented refusal of an active capability. |
+
 ## A catalog without a revision
 
 `TestTwoTwinsConfirmARevisionThatReplacesTheThird` hung once while it killed all twins right after their first start. By reading, a catalog that
