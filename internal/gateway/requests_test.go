@@ -112,3 +112,18 @@ func TestNarrowLinkDoesNotAlternateWithFramesOfSingleRows(t *testing.T) {
 		}
 	}
 }
+
+// A packet takes longer than the delay of High's parity, which therefore is as large as High.
+func TestParityOfANarrowLinkLeavesNormalFresh(t *testing.T) {
+	t.Parallel()
+	s := newEmptyTestSite(t, linkemu.Conditions{RateKbps: 100, DelayMs: 300, LossPercent: 1}, 1)
+	s.sampleBits = 0.3
+	s.addGateway(schema.DefaultLagLimits(), 150)
+	s.run(15 * time.Second)
+	s.setLink(func(conditions *linkemu.Conditions) { conditions.RateKbps = 16 })
+	s.run(time.Minute)
+	s.resetMeasurements()
+	s.run(2 * time.Minute)
+	s.expectLag(schema.High, 0.999, 2*time.Second)
+	s.expectLag(schema.Normal, 0.99, 10*time.Second)
+}

@@ -60,6 +60,7 @@ Whole runs of 600 trained turbines on change, in virtual time, one each:
 | 4011, 205 | Minimum, [in an earlier build](../measurements/where-bytes-go-on-change.md#virtual-time-and-the-worse-runs) | Missed: `normal` complete for 84%, and `low` for 79% |
 | 4011 and 7011, 210 | Not run | Minimum, twice |
 
+A first storm on change, seed 5007, meets 215 kbps, and was not run on 210.
 So the minimum on change rises by about 5 kbps, to 210. Rows have no held flags, and seed 7011 still meets 200.
 
 ## Rejected

@@ -48,8 +48,8 @@ of delay and 1% loss. Lag is the worst of any `high` stream.
 
 ## Narrow links
 
-300 devices with 4 `high` and 4 `normal` channels faded to 16 kbps, once, on real processes. `high` was stale for 1% of the time, but `normal` for 43%, with 99% of it
-decimated and nothing shed. The reported demand was 5 to 7 kbps on a full link, so frames of about one byte still cost more than the allocator plans.
+After a fade to 16 or 20 kbps with 1% loss, 120 and 150 model devices keep `high` fresh for at least 99.95% and `normal` for 95%, but `low` for only 78 to 96%, and nothing
+is shed. Before [parity was counted](../bugs/link/parity-starves-narrow-link.md), `normal` had 57 to 96% and `low` 63 to 99.6%. What else the allocator's plan omits was not traced.
 
 ## From reading only
 

@@ -12,6 +12,18 @@ const maxMissProbability = 0.001
 // leaves free. On a slow link it then covers four packets, and takes about parityShare of High's rate.
 const parityDelayDivisor, parityShare = 10, 0.3
 
+// getParityShare returns the size of High's parity relative to its rate. On a narrow link, a parity covers only the one
+// or two packets that leave within its delay.
+func (p *plan) getParityShare() float64 {
+	switch delay := p.limits[schema.High] / parityDelayDivisor; {
+	case p.input.QueueTime > delay:
+		return 1
+	case p.input.QueueTime > delay/2:
+		return 0.5
+	}
+	return parityShare
+}
+
 // reserveCopies returns the bytes per second for High's redundancy, if repairs alone would leave High stale. Parity
 // outranks every step but shedding. A copy of each frame may take all that the others leave at max_bound.
 func (p *plan) reserveCopies() float64 {
@@ -32,7 +44,8 @@ func (p *plan) reserveCopies() float64 {
 		return min(spareRate, highRate)
 	}
 	// Copies end as soon as High is late, as at a storm's front, so parity stays beside them.
-	p.parityRate = min(parityShare*highRate, p.input.Rate*parityShare/(1+parityShare))
+	share := p.getParityShare()
+	p.parityRate = min(share*highRate, p.input.Rate*share/(1+share))
 	if spareRate < p.parityRate+highRate {
 		return p.parityRate
 	}
@@ -43,7 +56,7 @@ func (p *plan) reserveCopies() float64 {
 // While a repair is late for less than half of the shortest interval, the other lanes must fit too.
 func (p *plan) canAffordParity() bool {
 	rate := max(p.getCheapestRate(schema.High), p.demands[schema.High].backlog/p.deadlines[schema.High])
-	rate *= 1 + parityShare
+	rate *= 1 + p.getParityShare()
 	if p.repairSlacks[schema.High] > p.limits[schema.High].Seconds()/intervalRange/2 {
 		rate = (rate + p.getCheapestRate(schema.Normal) + p.getCheapestRate(schema.Low)) / (1 - margin)
 	}
