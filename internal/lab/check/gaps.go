@@ -102,7 +102,7 @@ func (c *Checker) CheckGaps(device int, truth *Truth, histories []StreamHistory,
 	check.listCauses(isLost)
 	for channel := range histories {
 		check.checkDestroyedReadings(channel, readings[channel], &histories[channel])
-		check.checkReasons(channel, &histories[channel])
+		check.checkReasons(channel, readings[channel], &histories[channel])
 	}
 }
 
@@ -303,16 +303,32 @@ func (c *gapCheck) precedesFirstRow(gap Gap, definition *schema.Channel) bool {
 		gap.ToMs-max(2*definition.Interval.Milliseconds(), maxSampleDelayMs) <= c.firstMs
 }
 
-func (c *gapCheck) checkReasons(channel int, history *StreamHistory) {
+// isCompleteAndRegular reports whether the samples at around are at most 1.5 intervals apart, and no reading between
+// them is missing. Without a later sample, the end of gap counts.
+func isCompleteAndRegular(gap Gap, around interval, definition *schema.Channel, readings []writtenReading) bool {
+	if around.toMs == math.MaxInt64 {
+		around.toMs = gap.ToMs
+	}
+	return around.toMs-definition.Interval.Milliseconds()*3/2 <= around.fromMs &&
+		!slices.ContainsFunc(readings, func(r writtenReading) bool {
+			return !r.isReceived && around.fromMs <= r.timeMs && r.timeMs <= around.toMs
+		})
+}
+
+func (c *gapCheck) checkReasons(channel int, readings []writtenReading, history *StreamHistory) {
 	definition := &c.truth.Channels[channel]
 	for _, gap := range history.Gaps {
 		around := history.findNeighbours(gap.FromMs, gap.ToMs)
 		isAround := func(timeMs int64) bool { return around.fromMs <= timeMs && timeMs <= around.toMs }
 		errorMs := c.interruptions.TimestampErrorMs
+		isNeedless := gap.Reason == "lost" && c.mustBeCertain &&
+			isCompleteAndRegular(gap, around, definition, readings)
 		switch {
 		case findSample(history.Samples, gap.FromMs) != findSample(history.Samples, gap.ToMs):
 			c.fail(channel, "has a sample within %+v", gap)
-		case gap.IsUncertain && c.mustBeCertain && !c.precedesFirstRow(gap, definition):
+		case isNeedless && !gap.IsUncertain:
+			c.fail(channel, "has the certain %+v, although it lacks no reading and none was due", gap)
+		case gap.IsUncertain && c.mustBeCertain && !isNeedless && !c.precedesFirstRow(gap, definition):
 			c.fail(channel, "has %+v, although no restart or refused timestamp can make it uncertain", gap)
 		case gap.Reason == "lost" && c.lossTimes.overlaps(history.findNeighbours(gap.FromMs-errorMs, gap.ToMs+errorMs)):
 		case gap.Reason == "lost" && gap.IsUncertain && len(c.interruptions.ReplacedIndexes) > 0 &&
