@@ -60,3 +60,19 @@ func TestReplicasThatStartWithSlowClocksLoseNoReading(t *testing.T) {
 	runOutage(t, Options{InitialReplicaClockOffset: -5 * time.Second},
 		workload.Event{AtS: 10, Action: workload.ActionClockStep, Target: workload.TargetAllReplicas, OffsetS: 5})
 }
+
+// The low lane has intervals of 10 s and of a minute, so its damaged rows have no sample of the slower channels.
+func TestDamagedRowLeavesNoCertainGapInASlowChannel(t *testing.T) {
+	t.Parallel()
+	farm := expect.Must(workload.Open(workload.Options{Name: "tags-200", DeviceCount: 2, Duration: 130 * time.Second}))
+	scenario := workload.Scenario{DurationS: 130, Link: linkemu.DefaultConditions(), Events: []workload.Event{
+		newTimedEvent(65, workload.ActionLinkDown, "", 40),
+	}}
+	for range 20 {
+		scenario.Events = append(scenario.Events,
+			workload.Event{AtS: 100, Action: ActionDamageSpool, Target: "devices:100", AgeS: 25})
+	}
+	result, err := Run(t.Context(), Options{Workload: farm, Scenario: scenario})
+	expect.NoError(t, err, result.Err(), farm.Close())
+	expect.Equal(t, "whether history lacks readings", result.ReadingsDestroyed > 0, true)
+}

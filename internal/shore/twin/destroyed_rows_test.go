@@ -74,8 +74,9 @@ func TestLostPartOfRefusedRowsIsAGapAmongRegularSamples(t *testing.T) {
 	backfill.parameters.Skip = schema.SkipInterruption
 	backfill.nextRows = schema.FrameRows{IsStated: true, Start: 102, End: 103}
 	f.save(backfill.encodeTagged(protocol.RowTag{Index: 102}, startMs+250))
-	f.expectGaps("speed", startMs+1000, history.Gap{FromMs: startMs + 50, ToMs: startMs + 100, Reason: history.GapLost},
-		history.Gap{FromMs: startMs + 101, ToMs: startMs + 200, Reason: history.GapLost})
+	f.expectGaps("speed", startMs+1000,
+		history.Gap{FromMs: startMs + 50, ToMs: startMs + 100, Reason: history.GapLost, IsUncertain: true},
+		history.Gap{FromMs: startMs + 101, ToMs: startMs + 200, Reason: history.GapLost, IsUncertain: true})
 }
 
 func TestPowerLossOfARowThatALaneResumedWithInSeveralFramesLeavesNoGap(t *testing.T) {

@@ -205,6 +205,7 @@ func TestStatedTimesOfRefusedSamplesArePendingUntilTheyAreSavedOrLost(t *testing
 			refused.IsLost = true
 			f.save(device.encodeControl(&protocol.Extents{List: []protocol.Extent{refused}}))
 			expected[0].Reason, expected[1].Reason = history.GapLost, history.GapLost
+			expected[0].IsUncertain, expected[1].IsUncertain = true, true
 		} else {
 			backfill := device.startSegment(schema.High, true)
 			backfill.nextRows = schema.FrameRows{IsStated: true, Start: 100, End: 102}

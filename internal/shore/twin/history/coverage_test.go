@@ -238,6 +238,17 @@ func TestCrashMakesNoGapAtLaterJitter(t *testing.T) {
 	expect.Equal(t, "gaps", gaps, []Gap{{FromMs: 200, ToMs: 400, IsUncertain: true}})
 }
 
+func TestLossIsUncertainWhereNoSampleWasDue(t *testing.T) {
+	s := newLiveStream(t, time.Second, []int64{0, 1000, 3000}, rollupMs)
+	s.state.Streams[0].Missing = []MissingTimes{
+		{FirstMs: 400, LastMs: 600, IsLost: true}, {FirstMs: 1900, LastMs: 2100, IsLost: true},
+	}
+	gaps, _ := s.read(t, 0, 3000, time.Second)
+	expect.Equal(t, "gaps", gaps, []Gap{
+		{FromMs: 400, ToMs: 1000, Reason: GapLost, IsUncertain: true}, {FromMs: 1900, ToMs: 3000, Reason: GapLost},
+	})
+}
+
 func TestGapOfACrashStartsAtOnceWithoutAnInterval(t *testing.T) {
 	s := newLiveStream(t, 0, []int64{0, 100, 9000}, rollupMs)
 	s.state.Streams[0].Missing = []MissingTimes{{FirstMs: 101, LastMs: 8999, IsUncertain: true, IsBetweenSamples: true}}

@@ -34,7 +34,13 @@ func (c *coverage) visitGaps(measured stretch, visit func(Gap)) {
 	if slices.ContainsFunc(c.active, func(h hole) bool { return h.isLoss(true) }) {
 		trimmed.active = c.trimUncertainLosses(measured.endMs)
 	}
-	trimmed.divideGap(Gap{FromMs: measured.gapStartMs, ToMs: measured.endMs}, c.lastMs+1, rankMissingRows, visit)
+	// The lost rows of a lane need not have had a sample of a channel of which none was due.
+	mayBeComplete := c.hasSample && measured.endMs-c.lastMs <= c.definition.intervalMs*3/2
+	trimmed.divideGap(Gap{FromMs: measured.gapStartMs, ToMs: measured.endMs}, c.lastMs+1, rankMissingRows,
+		func(part Gap) {
+			part.IsUncertain = part.IsUncertain || part.Reason == GapLost && mayBeComplete
+			visit(part)
+		})
 }
 
 // trimUncertainLosses returns the active holes before the sample at endMs. A device can state the rows of a certain
