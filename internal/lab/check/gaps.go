@@ -303,6 +303,18 @@ func (c *gapCheck) precedesFirstRow(gap Gap, definition *schema.Channel) bool {
 		gap.ToMs-max(2*definition.Interval.Milliseconds(), maxSampleDelayMs) <= c.firstMs
 }
 
+// isInDecimatedLoss reports whether a lost gap ends at a sample whose row the spool has lost, on a device that was
+// decimated. Only a live frame has then delivered it, and no node has the channels of the rows that it skipped.
+func (c *gapCheck) isInDecimatedLoss(gap Gap, around interval) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return gap.Reason == "lost" && c.truth.damaged.contains(around.toMs) &&
+		slices.ContainsFunc(c.clients, func(client *Client) bool {
+			return slices.ContainsFunc(client.modes[getLaneID(c.device, 0):][:schema.PriorityCount],
+				func(modes laneModes) bool { return len(modes.isDecimated) > 0 })
+		})
+}
+
 // isCompleteAndRegular reports whether the samples at around are at most 1.5 intervals apart, and no reading between
 // them is missing. Without a later sample, the end of gap counts.
 func isCompleteAndRegular(gap Gap, around interval, definition *schema.Channel, readings []writtenReading) bool {
@@ -328,7 +340,8 @@ func (c *gapCheck) checkReasons(channel int, readings []writtenReading, history 
 			c.fail(channel, "has a sample within %+v", gap)
 		case isNeedless && !gap.IsUncertain:
 			c.fail(channel, "has the certain %+v, although it lacks no reading and none was due", gap)
-		case gap.IsUncertain && c.mustBeCertain && !isNeedless && !c.precedesFirstRow(gap, definition):
+		case gap.IsUncertain && c.mustBeCertain && !isNeedless && !c.precedesFirstRow(gap, definition) &&
+			!c.isInDecimatedLoss(gap, around):
 			c.fail(channel, "has %+v, although no restart or refused timestamp can make it uncertain", gap)
 		case gap.Reason == "lost" && c.lossTimes.overlaps(history.findNeighbours(gap.FromMs-errorMs, gap.ToMs+errorMs)):
 		case gap.Reason == "lost" && gap.IsUncertain && len(c.interruptions.ReplacedIndexes) > 0 &&

@@ -102,3 +102,12 @@ func TestDroppedRowsReadAsLost(t *testing.T) {
 		})
 	}
 }
+
+// A device that starts once is decimated, and its spool overflows. In 14200011 and 14200059 a skip precedes the frame.
+func TestLossOfDecimatedRowsLeavesNoFalseCertainGap(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{14200011, 14200025, 14200059} {
+		_, err := runStressed(t.Context(), newCapacityOptions(seed, false))
+		expect.NoError(t, err)
+	}
+}
