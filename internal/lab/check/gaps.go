@@ -303,15 +303,15 @@ func (c *gapCheck) precedesFirstRow(gap Gap, definition *schema.Channel) bool {
 		gap.ToMs-max(2*definition.Interval.Milliseconds(), maxSampleDelayMs) <= c.firstMs
 }
 
-// isInDecimatedLoss reports whether a lost gap ends at a sample whose row the spool has lost, on a device that was
-// decimated. Only a live frame has then delivered it, and no node has the channels of the rows that it skipped.
-func (c *gapCheck) isInDecimatedLoss(gap Gap, around interval) bool {
+// isInDecimatedLoss reports whether a lost gap ends at a sample whose row the spool has lost, while the lane of channel
+// was decimated. Only a live frame has then delivered it, and no node has the channels of the rows that it skipped.
+func (c *gapCheck) isInDecimatedLoss(channel int, gap Gap, around interval) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	lane := getLaneID(c.device, c.truth.Channels[channel].Priority)
 	return gap.Reason == "lost" && c.truth.damaged.contains(around.toMs) &&
 		slices.ContainsFunc(c.clients, func(client *Client) bool {
-			return slices.ContainsFunc(client.modes[getLaneID(c.device, 0):][:schema.PriorityCount],
-				func(modes laneModes) bool { return len(modes.isDecimated) > 0 })
+			return client.modes[lane].isDecimated.getValueAt(around.toMs)
 		})
 }
 
@@ -341,7 +341,7 @@ func (c *gapCheck) checkReasons(channel int, readings []writtenReading, history 
 		case isNeedless && !gap.IsUncertain:
 			c.fail(channel, "has the certain %+v, although it lacks no reading and none was due", gap)
 		case gap.IsUncertain && c.mustBeCertain && !isNeedless && !c.precedesFirstRow(gap, definition) &&
-			!c.isInDecimatedLoss(gap, around):
+			!c.isInDecimatedLoss(channel, gap, around):
 			c.fail(channel, "has %+v, although no restart or refused timestamp can make it uncertain", gap)
 		case gap.Reason == "lost" && c.lossTimes.overlaps(history.findNeighbours(gap.FromMs-errorMs, gap.ToMs+errorMs)):
 		case gap.Reason == "lost" && gap.IsUncertain && len(c.interruptions.ReplacedIndexes) > 0 &&
