@@ -1,6 +1,6 @@
 # A decimated frame after a skip left certain `lost` gaps between consecutive samples
 
-**Found by:** the black-box audit on real processes (seed 5, with overflowing devices), and the simulation (capacities seeds 14200011 and 14200059). All data is simulated.
+**Found by:** the black-box audit on real processes (seed 5, with overflowing devices), and the simulation (capacities seeds 14200011 and 14200059). An independent, model-made test of the core found it too (`core-first-decimated-frame-after-outage-reads-as-lost`). All data is simulated.
 
 **Symptom:** After an outage and an overflow, 47 certain gaps lay between samples of adjacent rows.
 

@@ -1,6 +1,6 @@
 # Rows of a short start after a clean stop were in no gap
 
-**Found by:** the black-box audit on real processes, with simulated data (seed 4417).
+**Found by:** the black-box audit on real processes, with simulated data (seed 4417), and an independent, model-made test of the core (`core-power-loss-after-clean-restart-leaves-no-gap`).
 
 **Symptom:** A start of 1 s registered, and a rollback then took its rows. Channels without an interval had no gap there.
 
