@@ -99,6 +99,8 @@ type Core struct {
 	backfillProgress                                     progressMeter
 	isLinkUp                                             bool
 	buffer                                               []byte
+	// nominalTime is when no lane was last degraded.
+	nominalTime time.Duration
 }
 
 // NewCore returns a Core without connections.

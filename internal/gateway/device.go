@@ -51,6 +51,8 @@ type device struct {
 	// ping is the last one, which arrived at pingTime.
 	ping     lan.Ping
 	pingTime time.Duration
+	// isUnguarded means that its last directive has no guard. It is false before the first.
+	isUnguarded bool
 	// sharingStartTime is when the device's frames may share checksums again after a rejection.
 	sharingStartTime time.Duration
 }
@@ -204,7 +206,10 @@ func (d *device) sendRejection(flow *send.Flow) {
 }
 
 // HandleDirective implements send.FlowHandler.
-func (d *device) HandleDirective(payload []byte) { d.send(&lan.Directive{Payload: payload}) }
+func (d *device) HandleDirective(payload []byte) {
+	d.isUnguarded = isUnguarded(payload)
+	d.send(&lan.Directive{Payload: payload})
+}
 
 func (d *device) send(message lan.Message) {
 	d.core.buffer = lan.Append(d.core.buffer[:0], message)

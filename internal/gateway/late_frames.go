@@ -1,48 +1,58 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// A keyframe with one sample per channel takes at most about maxKeyframeOverhead bytes, and maxKeyframeSampleSize for
-// each channel.
-const maxKeyframeOverhead, maxKeyframeSampleSize = 160, 12
+const (
+	// A keyframe with one sample per channel takes at most about maxKeyframeOverhead bytes, and maxKeyframeSampleSize
+	// for each channel.
+	maxKeyframeOverhead, maxKeyframeSampleSize = 160, 12
+	// nominalMemory covers the time from a burst's report, which can degrade lanes, until its frames.
+	nominalMemory = 10 * time.Second
+)
 
-// abandonLateFrames rejects the live segments whose encoded frames would make other lanes stale. No step changes such
-// frames, and they precede all newer ones. Their devices resume with the latest samples, and leave the rest to
-// backfill. See journal/decisions/late-frames.md.
+// abandonLateFrames rejects the live segments whose encoded frames alone would make other lanes stale. No step changes
+// such frames, and they precede all newer ones. Their devices resume with the latest samples, and leave the rest to
+// backfill. Frames stay if that may not follow soon, or if they can cross a guard. See
+// journal/decisions/late-frames.md.
 func (c *Core) abandonLateFrames(now time.Duration) {
-	queued, rate := c.measureQueues(now), c.getPayloadRate()
-	limits := &c.options.LagLimits
+	if !c.allocation.IsDegraded {
+		c.nominalTime = now
+	}
+	if now-c.nominalTime > nominalMemory || c.sender.IsFaded() || !c.sender.AllowsBackfill() ||
+		c.sender.GetShoreLoad(now).BackfillShare == 0 {
+		return
+	}
+	limits := c.options.LagLimits
 	// Normal and Low share the link in the order of their arrival.
 	otherLimit := min(limits[schema.Normal], limits[schema.Low])
-	otherBacklog := float64(c.sender.GetBacklog(now, linkClasses[schema.Normal])) + queued[schema.Low]
-	for priority := range schema.Priority(schema.PriorityCount) {
-		backlog, maxBacklog := otherBacklog, rate*otherLimit.Seconds()
-		if priority == schema.High {
-			backlog, maxBacklog = queued[schema.High], rate*limits[schema.High].Seconds()
-		}
-		maxLaneBacklog := maxBacklog / 2
-		if len(c.devices) == 1 {
-			// Its lanes may use the whole buffer, as after a short outage.
-			maxLaneBacklog = maxBacklog
-		}
-		if backlog <= maxLaneBacklog {
+	limits[schema.Normal], limits[schema.Low] = otherLimit, otherLimit
+	for priority, limit := range limits {
+		maxBacklog := c.getPayloadRate() * limit.Seconds()
+		if float64(c.sender.GetBacklog(now, linkClasses[priority])) <= maxBacklog {
 			continue
 		}
-		// A new segment of High would restart the other lanes too, so only its own size ends one.
-		isQueueLate := backlog > maxBacklog && priority != schema.High
 		for _, d := range c.devices {
-			item := &d.lanes[priority]
-			if size := item.getAvoidableBacklog(); size > maxLaneBacklog || size > 0 && isQueueLate {
-				item.IsOversized = size > maxLaneBacklog
+			if item := &d.lanes[priority]; d.isUnguarded && item.getAvoidableBacklog() > maxBacklog {
+				item.IsOversized = true
 				item.flow.Abandon()
 				d.sendRejection(item.flow)
 			}
 		}
 	}
+}
+
+// isUnguarded reports whether payload is a directive without a guard.
+func isUnguarded(payload []byte) bool {
+	directive, err := protocol.ParseDirective(payload)
+	return err == nil && !slices.ContainsFunc(directive.Controls, func(control protocol.ChannelControl) bool {
+		return len(control.Guards) > 0
+	})
 }
 
 // getAvoidableBacklog returns the lane's bytes that wait for the link, or 0 if a keyframe may be as large.

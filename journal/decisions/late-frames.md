@@ -15,13 +15,19 @@ the link into one lane's frames. A cut to a small backup leaves 20 s of it in th
 | A large frame waits in a queue of its own, behind all others | Not built. The lane stays stale until its device gives up after 30 s, and the bytes that were sent meanwhile are wasted. |
 | **The gateway rejects the segment** | Chosen. It knows the real bytes and the real rate, and every released device already answers a rejection with its latest samples and backfill. |
 
-A segment is rejected if its waiting frames take more than half of the lag limit on the link. For a steady lane, such a frame is late in any case, because it also took
-that long to write. A lane that would not fit at any step is shed too, or it would be rejected again and again, and never count as overdue.
-The first version shed every such lane. One that takes over half of the link then stayed shed for seconds after a pause, since restoration is gradual
-(`TestLargeLaneThatFitsIsNotShedAfterAPause`). A site's only device gets the whole limit.
+A segment is rejected if its waiting frames alone take more than the lag limit on the link. A lane that would not fit at any step is shed too, or it would be
+rejected again and again, and never count as overdue. No segment is rejected for less than the largest likely keyframe, 12 bytes per channel and 160, since its
+successor could be rejected for ever.
 
-If `normal` and `low` together wait for more than the whole limit, as with several imports, smaller segments are rejected too. No segment is rejected for less than
-the largest likely keyframe, 12 bytes per channel and 160, since its successor could be rejected for ever.
+Two broader versions were wrong:
+
+| Version | Fault |
+| --- | --- |
+| From half of the limit on, and every such lane is shed | One that takes over half of the link stayed shed for seconds after a pause, since restoration is gradual. |
+| On any site, and also smaller segments while the whole queue is late | [It hid crossings](../bugs/link/fixes-abandoned-frames-hide-crossing.md), because backfill does not run in an overload. |
+
+So the frames stay if the device has a guard, or if backfill may not follow at once. Such an import still holds up the others for up to 30 s
+(`TestImportOfAGuardedDeviceKeepsTheOthersFresh`). To end that, the device would have to encode the rejected rows again, decimated, from its spool. That was not built.
 
 ## What it does not fix
 

@@ -6,7 +6,7 @@
 
 **Cause:** A request limits a frame by the time in which its rows were written, so 300 kB entered the link's queue at once. No step removes a queued frame.
 
-**Fix:** The gateway [rejects such a segment](../../decisions/late-frames.md), and sheds its lane if that would not fit at any step.
+**Fix:** The gateway [rejects such a segment](../../decisions/late-frames.md), and sheds its lane if that would not fit at any step. It does so only for a device without guards, on a site with spare capacity.
 
 **Tests:** `TestImportOfOneDeviceKeepsTheOthersFresh` and `TestLaneThatExceedsTheLinkIsShedAlone`.
 
