@@ -195,18 +195,18 @@ func TestDashboardMovesBetweenReplicasAndTurnsStaleWithoutThem(t *testing.T) {
 	expectLive := func(node, replicas string) {
 		t.Helper()
 		health.waitForText("#replicas .badge", strings.ReplaceAll(replicas, "up", "(leader|follower)"))
-		p.waitForText("#connection, #alarm, #channels .badge", `Live from `+node+`( · twin-\d missing)?\|`+allFresh)
+		p.waitForText("#connection, #alarm, #channels .badge", `Live from `+node+`\|`+allFresh)
 		checkSpeed(p, run)
 	}
 
 	// A paused replica accepts connections and never answers.
 	sendSignal(t, syscall.SIGSTOP, twins[0])
 	t.Cleanup(func() { _ = syscall.Kill(twins[0].PID, syscall.SIGCONT) }) // It fails if the process has ended.
-	expectLive("twin-[23]", `no reply\|up\|up`)
+	expectLive("twin-[23] · twin-1 missing", `no reply\|up\|up`)
 	sendSignal(t, syscall.SIGCONT, twins[0])
 	expectLive("twin-.", `up\|up\|up`)
 	sendSignal(t, syscall.SIGKILL, twins[1])
-	expectLive("twin-[13]", `up\|no reply\|up`)
+	expectLive("twin-[13] · twin-2 missing", `up\|no reply\|up`)
 
 	sendSignal(t, syscall.SIGSTOP, twins[0], twins[2])
 	evaluate[bool](p, stopClocks)
@@ -221,7 +221,7 @@ func TestDashboardMovesBetweenReplicasAndTurnsStaleWithoutThem(t *testing.T) {
 	sendSignal(t, syscall.SIGCONT, twins[2])
 	p.waitForText("#alarm", `All values are stale.*site "fenmark".*`)
 	sendSignal(t, syscall.SIGCONT, twins[0])
-	expectLive("twin-[13]", `up\|no reply\|up`)
+	expectLive("twin-[13] · twin-2 missing", `up\|no reply\|up`)
 	if count := evaluate[int](p, "regressionCount"); count > 0 {
 		t.Errorf("as-of moved backward %d times", count)
 	}

@@ -68,6 +68,23 @@ func TestSessionStaysEndedHoweverTheRevisionsArrive(t *testing.T) {
 	}
 }
 
+// The session has no revision, as in 0.5.0, and starts between the `apply` of the restriction and its rollout.
+func TestSessionWithoutARevisionStaysEndedAfterALateRollout(t *testing.T) {
+	for name, restrict := range restrictions {
+		synctest.Test(t, func(t *testing.T) {
+			log, revisions := audit.NewMemoryLog(), applyRevisions(restrict)
+			sessions := NewSessions(newSettings(), pkitest.NewIssuer(t).Issue(pki.RoleTwin, "", "twin-1"), log)
+			expect.NoError(t, RecordEndedSessions(log, nil, revisions[0]))
+			bearer, _, err := sessions.Start(&User{Name: "a", Groups: []string{"shift"}}, 0)
+			time.Sleep(2 * time.Minute)
+			expect.Equal(t, "the session is open before a "+name, err == nil && isSessionOpen(sessions, bearer), true)
+			expect.NoError(t, RecordEndedSessions(log, &revisions[0], revisions[1]),
+				RecordEndedSessions(log, &revisions[1], revisions[2]))
+			expect.Equal(t, "the session is open after a "+name, isSessionOpen(sessions, bearer), false)
+		})
+	}
+}
+
 func TestTwinThatStartsLateEndsOnlyTheSessionsFromBeforeAChange(t *testing.T) {
 	for name, restrict := range restrictions {
 		synctest.Test(t, func(t *testing.T) {

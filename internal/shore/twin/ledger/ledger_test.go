@@ -75,6 +75,14 @@ func (d *modelDevice) restoreSnapshot(t *testing.T) {
 func arePending(times history.MissingTimes) bool { return !times.IsLost && !times.IsUncertain }
 
 func TestMissingTimesMatchTheModel(t *testing.T) {
+	checkMissingTimesAgainstModel(t, true)
+}
+
+func TestMissingTimesWithoutRoughLossesMatchTheModel(t *testing.T) {
+	checkMissingTimesAgainstModel(t, false)
+}
+
+func checkMissingTimesAgainstModel(t *testing.T, hasRoughLosses bool) {
 	for name, limits := range map[string]*capacities{
 		"default": nil, "capacities of 2": {runCount: 2, finishedCount: 2, limitCount: 2, extentCount: 2},
 	} {
@@ -82,7 +90,7 @@ func TestMissingTimesMatchTheModel(t *testing.T) {
 			for seed := range uint64(200) {
 				d := &modelDevice{
 					random: rand.New(rand.NewPCG(seed, 0)), ledger: Ledger{capacities: limits}, nowMs: modelStartMs,
-					stored: map[string][]history.MissingTimes{},
+					stored: map[string][]history.MissingTimes{}, hasRoughLosses: hasRoughLosses,
 				}
 				d.restart()
 				for step := range 250 {

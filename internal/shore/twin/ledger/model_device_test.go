@@ -30,6 +30,8 @@ var (
 type modelDevice struct {
 	random *rand.Rand
 	ledger Ledger
+	// hasRoughLosses is Archive.HasRoughLosses.
+	hasRoughLosses bool
 	// stored holds the times that the ledger has archived, by channel.
 	stored map[string][]history.MissingTimes
 	// written holds all rows, and spool those of the present disk by index.
@@ -136,7 +138,7 @@ func (d *modelDevice) statePending() {
 
 func (d *modelDevice) compact() {
 	d.ledger.Compact(&Archive{
-		HasRoughLosses: true,
+		HasRoughLosses: d.hasRoughLosses,
 		Lists:          Lists{modelList.Hash: modelList},
 		DeviceLists:    []*schema.Schema{modelList},
 		Write: func(channel string, times history.MissingTimes) {
