@@ -786,8 +786,35 @@ verdict rests on the diff alone. The reviewer wrote the one correction, which ha
 
 ## Changes after 52f002d1
 
+An independent, model-made review covered each commit up to ef3d6407 that rewrites lines of a test, the checker, the harness or CI. "By reading" means that the
+verdict rests on the diff alone. The reviewer wrote the corrections, which have had no second review. Each only adds a check.
+
+### Weaker
+
 | Commit | Change | Was the old test wrong? | Review |
 | --- | --- | --- | --- |
-| 645687bf | The checker accepts an uncertain `no_data` gap that starts before a device's first row, and ends within one gap threshold of it. It no longer excuses the rows that a closed copy has undone, nor does the audit those of a wiped device after an empty start. | Yes: it required a certain gap where no node can know whether another disk had rows, and accepted certain gaps over destroyed rows. | An independent, model-made review, by reading: stricter in sum. The new case matters only without refused timestamps, where the first row is the earliest. |
-| 83beec67 | The simulation counts only the heartbeats that a device has handled, and not those that it discards with a failed connection. | Yes: in seed 97000079 it required knowledge of a step that had never reached the device. | The same review accepted it by reading. A planted device that keeps a lagging bound after it has handled the step fails seed 25, of 120. |
-| 30c8793b, 7fedfa7f | Unit tests expect an interrupted parent after a reboot, an uncertain gap before the first registration, and an exact loss among up to 8 ranges of accepted rows. | They stated the former answers. | Not reviewed. They are no fault tests, and keep their other cases. |
+| d53a19ec, db432292 | The checker accepts an uncertain `lost` gap that ends at a sample whose own row the spool has lost, under decimation. | Yes: no node has the channels of the skipped rows, and the product has said so since 39e4d877. | The first version took every device for decimated, because each view announces the lanes' state. Corrected by the second, which requires it of the channel's lane at the sample's time. Of 75 seeds of `TestCapacitiesUnderRandomFaults` from 14200000, a product that calls every loss uncertain fails 9 with the former checker, 1 with the first version and the same 9 with the second. The real product passes all 75. |
+| e99e2233 | Compact flags of widened frames may take as many bytes as plain ones, instead of 0.3 times. The fixed encoding has another checksum, and the test of the holding timeout leaves with it. | No. The saving came from flagging measured samples, and is a [cost of the fix](decisions/compact-marks.md). | Accepted: the product takes 0.96 times, so it cannot pass the former limit. The limit at nominal bounds stays. The former expected failure now checks every frame, and fails without the fix. |
+| a5ead42b | `TestDashboardMovesBetweenReplicasAndTurnsStaleWithoutThem` accepts a header with any missing twin, or none. | Yes: the header now names it. | Corrected: it must name the stopped twin, and none while all run. That passed four times of four. |
+| a5ead42b | Other browser tests follow new texts. One waits for the title instead of reading it once, one accepts a missing twin after a leader kill, and one accepts two journal entries for two requests. | The texts are new. The Firefox test had expected an empty page after a handover. | Accepted, by reading. A late title would pass, but one function sets it and renders the page. The journal's total must still be 1,200, and `TestDashboardShowsWhatWasAskedForInFull` still checks the message for a site without access. |
+| d0a90c57 | `policies_test.go` replaces `scopes_test.go`, with the design. | No. | Three planted bugs fail it: a late start that ends later sessions, and a lifetime or a group that returns. A fourth passed, which a deleted test was for: a restriction counts from its `apply` instead of its rollout. Corrected: `TestSessionWithoutARevisionStaysEndedAfterALateRollout` fails that. |
+| 7fedfa7f | The ledger's model runs with `rough-losses` only. | No: a site without that capability still runs the former code. | Corrected: it runs both ways, and both pass. |
+| 5747be5d | Two unit tests expect an uncertain loss of refused rows between regular samples, instead of a certain one. | They required certainty of a channel that the lost rows need not have had. | Accepted, by reading: the gaps' times and reason are the same. It is a [cost of the fix](bugs/rows/slow-channel-has-certain-lost-gap.md). |
+| bec4258a, 2204f12a, 4e1edbe0, 3f6dd1ae, a45d2af2 | Seven fixed reproductions, and their libraries, leave CI. | No. | Each passes with 24d79811. CI has only their Go and Python tests now. |
+
+### As strict or stricter
+
+| Commit | Change | Was the old test wrong? | Review |
+| --- | --- | --- | --- |
+| 44c93d66 | A `lost` gap between samples at most 1.5 intervals apart must be uncertain if the truth has no missing reading there. | Yes: it required a certain gap where nothing was lost. | As strict: the gap still needs a lost row, and must be certain where a reading is missing. `TestDamagedRowLeavesNoCertainGapInASlowChannel` fails both the former product and one that calls every loss uncertain. |
+| 645687bf | The checker accepts an uncertain `no_data` gap that starts before a device's first row, and ends within one gap threshold of it. It no longer excuses the rows that a closed copy has undone, nor does the audit those of a wiped device after an empty start. | Yes: it required a certain gap where no node can know whether another disk had rows, and accepted certain gaps over destroyed rows. | Stricter in sum. The new case matters only without refused timestamps, where the first row is the earliest. A planted label that lasts beyond the first row fails `TestCleanRestartLeavesACertainGap`, and a spool that trusts every closed copy fails seed 81003003. |
+| 83beec67 | The simulation counts only the heartbeats that a device has handled, and not those that it discards with a failed connection. | Yes: in seed 97000079 it required knowledge of a step that had never reached the device. | As strict: the device has the same 2 s from the first handled heartbeat. With the former line, that seed still fails. In the author's experiment, a device that keeps a lagging bound after it has handled the step fails seed 25, of 120. |
+| 76306481 | Two tests of a restore without the catalog list rules with the authority's token. | Yes: they used a token of an outdated directory, which a later revision can have revoked. | As strict: the assertions on rules are the same, and the test with a current directory also uses its former token. The new test of the refusal fails without the fix. |
+| 44364bd5 | The expected failure of an expired sample between close late ones must pass, on a fixture that seals. | No, but its fixture had no rollups, which the fix reads. | Stricter: it has the same rows, two delays and a check of the window. It and two new tests fail without the fix. A lost file of rollups must give gaps too. |
+| a081842d | The expected failure of a late import's numbering expects both possible numberings instead of the true one. The unit test of the former guess is rewritten. | Yes: the files of 0.5.0 do not state which it was. | As strict, by reading: the list must be exact, and a live row must still have only its own numbering. The answer is no longer wrong, but it is not the single name that the old test asked for. |
+| 82b2829f | The expected failure of a paused twin must pass, with 25 s of entries at three loads. The model's delay starts with the entries' arrival. | It had a backlog without entries, from which no speed follows. | Stricter: it limits the highest level instead of the last, and fails at each load without the fix. All tests pass with the former delay and with the former 4 s of work too. A controller that always takes a backlog for catching up fails three others. |
+| 30c8793b, 7fedfa7f, 46ed03ee | Unit tests expect an interrupted parent after a reboot, an uncertain gap before the first registration, an earlier start of a crash's gap, and an exact loss among up to 8 ranges of accepted rows. | They stated the former answers. | As strict, by reading: each is an exact comparison, and the former cases of a closed parent and of an uncertain loss remain. A spool that ignores the boot ID fails the first. |
+| 4b12d2fa, d58d3776, 81d0a6d1 | Expected failures must pass, and some move. | No. | Stricter: they keep their seeds and inputs. Those of the last two commits fail without their fixes. |
+| 195d569e | The test of an unannounced structure is separate, and that of a unit has three delays. | Too lenient: the first allowed wrong values until the next check. | Stricter: both, and three new tests, fail without the fix. |
+| 28b8283a, 82306dbe, a7d93336 | Fixtures gain options that are off by default, or lines move into helpers. | No. | As strict, by reading. |
+| af8f454d, 7d82f800 | Lines are wrapped. | No. | As strict, by reading. |
