@@ -16,6 +16,9 @@ A summary's weight shows whether all of its samples were an interval apart, so t
 | The time of each such sample | It keeps a key per sample beyond its retention. |
 | Keep the live span as long as the late one | The late rows can arrive after it has expired. |
 
+**Its own bugs.** Seed 6 of `TestSealingAndExpiryUnderRandomFaults` showed two. A hole at the horizon gave the time after it a certain `lost` gap, so such holes now give no reason.
+And where the rollups had expired too, a window from the late rows' own rollups was complete while the samples had gaps, so those windows are now decoded.
+
 **Tests.** `TestLiveSampleThatHasExpiredBetweenCloseLateOnesIsInAGap`, `TestEveryExpiredSampleAmongRandomLateOnesIsInAGap`, `TestRegularLateRowsNextToExpiredOnesHaveNoGap`.
 
 **Cost.** Samples beyond the horizon are decoded twice. On an irregular channel, the 10 minutes at each end of an outage have a `beyond_retention` gap between all of their late samples.

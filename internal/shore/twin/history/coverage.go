@@ -27,6 +27,8 @@ type hole struct {
 	startsAtSample, endsAtSample, isBetweenSamples, isUncertain, isLabel, isInTransit bool
 	// isVoid means that a sample outside the read has ended the hole, and hasNoSample that none has.
 	isVoid, hasNoSample bool
+	// isExpired means that it only interrupts samples, and gives no gap its reason.
+	isExpired bool
 }
 
 func newHole(missing *MissingTimes) hole {

@@ -46,7 +46,7 @@ func (e *extent) findExpiredHoles(ctx context.Context, fromMs, toMs int64) (hole
 // newExpiredHole returns a hole that interrupts any two samples. Its gap gets GapBeyondRetention, like all before the
 // horizon.
 func newExpiredHole(firstMs, lastMs int64) hole {
-	return hole{timeRange: timeRange{firstMs, lastMs}, reason: GapLost, isSkipped: true}
+	return hole{timeRange: timeRange{firstMs, lastMs}, reason: GapLost, isSkipped: true, isExpired: true}
 }
 
 // appendExpiredSummaries appends to holes those of the Summaries of file in a range of windows.

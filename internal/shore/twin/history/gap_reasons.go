@@ -14,7 +14,7 @@ func (h *hole) getRank() int {
 	switch {
 	case h.reason == GapNoData && h.isUncertain:
 		return rankCrash
-	case h.reason == GapNoData:
+	case h.reason == GapNoData || h.isExpired:
 		return rankNoReason
 	case h.isLabel:
 		return rankLabel

@@ -36,14 +36,16 @@ func (r *Reader) ReadWindows(ctx context.Context, fromMs, toMs int64, grid calen
 	if err != nil {
 		return nil, err
 	}
-	if !usesRollups {
-		expired, err := e.findExpiredHoles(ctx, e.fromMs, e.toMs)
-		if err != nil {
-			return nil, err
-		}
-		for stream := range expired {
-			e.holes[stream] = mergeHoles(e.holes[stream], expired[stream])
-		}
+	decodedToMs := e.toMs
+	if usesRollups {
+		decodedToMs = min(e.toMs, r.state.RollupHorizonMs)
+	}
+	expired, err := e.findExpiredHoles(ctx, e.fromMs, decodedToMs)
+	if err != nil {
+		return nil, err
+	}
+	for stream := range expired {
+		e.holes[stream] = mergeHoles(e.holes[stream], expired[stream])
 	}
 	builders, err := e.buildWindows(ctx, windows, usesRollups, nil)
 	// A meter can report 0 or an error value for days. Looking that far back for every counter that rests would cost
@@ -121,6 +123,10 @@ func (e *extent) newSummaryRead(grid *windowGrid, visit func(int, *Summary)) *su
 	}
 	if !slices.ContainsFunc(grid.boundaries, func(boundaryMs int64) bool { return boundaryMs%rollupMs != 0 }) {
 		read.canUse = func(*Summary) bool { return true }
+	}
+	// Where the sealed rollups have expired, one of late rows cannot know what lay between them.
+	if canUse, horizonMs := read.canUse, e.reader.state.RollupHorizonMs; e.fromMs < horizonMs {
+		read.canUse = func(summary *Summary) bool { return summary.firstMs >= horizonMs && canUse(summary) }
 	}
 	return read
 }
