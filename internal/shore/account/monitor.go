@@ -57,8 +57,8 @@ func (m *Monitor) AddSession(provider *Provider, user *User, principal *Principa
 	if token.RefreshToken != "" {
 		token = &oauth2.Token{RefreshToken: token.RefreshToken}
 	} else {
-		m.Logger.Warn("the identity provider has issued no refresh token, which can shorten the session; allow that "+
-			"grant for the client", "actor", principal.Name, "end", principal.Expiry)
+		m.Logger.Warn("the identity provider has issued no refresh token, which can shorten the session; if that "+
+			"recurs, allow that grant for the client", "actor", principal.Name, "end", principal.Expiry)
 	}
 	return m.writeSession(&monitoredSession{
 		ID: principal.Session, Provider: getProviderHash(provider.settings), Actor: principal.Name,

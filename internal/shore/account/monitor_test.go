@@ -185,3 +185,21 @@ func TestFailureOfEachEndpointIsReportedAsTheProviders(t *testing.T) {
 		}
 	}
 }
+
+func TestSignInAsksForConsentOnceTheProviderHasWithheldARefreshToken(t *testing.T) {
+	for hasRefreshTokens, expected := range map[bool]string{true: "login", false: "login consent"} {
+		provider := NewProvider(newMockProvider(t, hasRefreshTokens).settings)
+		expect.Must(signIn(t.Context(), provider))
+		attempt := expect.Must(provider.Start(t.Context(), "https://shore1:7401/"))
+		expect.Equal(t, "prompt", expect.Must(url.Parse(attempt.URL)).Query().Get("prompt"), expected)
+	}
+}
+
+// Only the signer has the provider's token.
+func TestSessionOfADisabledUserEndsWhileItsSignerIsDown(t *testing.T) {
+	m := newMockProvider(t, true)
+	_, confirm, directory := startMonitoredSession(t, m)
+	m.update(func() { m.isBlocked = true })
+	expect.NoError(t, os.RemoveAll(directory), os.Mkdir(directory, 0o700))
+	expect.Failure(t, confirm() == nil, "a twin without the token still accepts the session")
+}

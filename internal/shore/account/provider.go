@@ -46,6 +46,9 @@ type Provider struct {
 	settings *config.OIDC
 	// discovered is nil until the provider has answered.
 	discovered atomic.Pointer[discovery]
+	// needsConsent means that the provider has ignored the scope offline_access. OpenID Connect Core 1.0, 11 lets it do
+	// so without prompt=consent, but others refuse that value beside login.
+	needsConsent atomic.Bool
 }
 
 type discovery struct {
@@ -137,9 +140,12 @@ func (p *Provider) Start(ctx context.Context, redirectURL string) (*Attempt, err
 	if err != nil {
 		return nil, err
 	}
-	attempt := &Attempt{State: rand.Text(), Verifier: oauth2.GenerateVerifier()}
+	attempt, prompt := &Attempt{State: rand.Text(), Verifier: oauth2.GenerateVerifier()}, "login"
+	if p.needsConsent.Load() {
+		prompt = "login consent"
+	}
 	attempt.URL = client.AuthCodeURL(attempt.State, oauth2.S256ChallengeOption(attempt.Verifier),
-		oidc.Nonce(getNonce(attempt.Verifier)), oauth2.SetAuthURLParam("prompt", "login"))
+		oidc.Nonce(getNonce(attempt.Verifier)), oauth2.SetAuthURLParam("prompt", prompt))
 	return attempt, nil
 }
 
@@ -173,6 +179,7 @@ func (p *Provider) Finish(ctx context.Context, redirectURL, code, verifier strin
 	user, err := p.readUser(idToken.Subject, claims)
 	if err == nil {
 		user.token, user.confirmableEnd = token, d.findConfirmableEnd(token)
+		p.needsConsent.CompareAndSwap(false, d.hasOfflineAccess && token.RefreshToken == "")
 	}
 	return user, err
 }

@@ -8,6 +8,10 @@
 
 **Fix.** The signer [asks it every 2 minutes](../../decisions/accounts.md#users-whom-the-provider-has-disabled), also about the user's groups.
 
+**Its own bug.** An independent, model-made test of the fix got sessions of an hour from oidc-provider with its defaults (`accounts-standard-provider-shortens-session`). A provider
+may ignore `offline_access` without `prompt=consent`. Entra ID is said to refuse two values of `prompt`, which was not tried. So a twin adds it only after a sign-in without a refresh
+token, and that first session after each start stays short. `TestSignInAsksForConsentOnceTheProviderHasWithheldARefreshToken` shows it.
+
 **Tests.** `TestSessionEndsOnceTheProviderHasDisabledItsUser`, `TestSessionEndsOnceItsUserHasLeftAListedGroup`, `TestSessionOutlastsAWrongSecretOfTheClient`. Real twins also ran against
 oidc-provider, with and without rotating refresh tokens. No commercial provider was tried.
 
