@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -96,4 +97,18 @@ func TestTotalThatIsRaisedByLessThanADoublingIsNoIncrease(t *testing.T) {
 		f.saveReadings(f.addMeter(newMeterChannel(time.Minute, 0)), readings, false)
 		f.requireNoExcessIncrease(readings, history.RollupLength)
 	}
+}
+
+func TestSteadyCountingAfterAResetIsExactHoweverSlowItWasBefore(t *testing.T) {
+	t.Parallel()
+	values := make([]float64, 10*60+1)
+	for minute := range values {
+		if values[minute] = 100_000 + float64(minute); minute >= 90 {
+			values[minute] = 200 * float64(minute-90)
+		}
+	}
+	f := newFixture(t, Options{})
+	f.saveReadings(f.addMeter(newMeterChannel(time.Minute, 0)), listMinuteReadings(values...), false)
+	increases := describeIncreases(f.readWindows("meter", startMs, startMs+10*hourMs, time.Hour))
+	expect.Equal(t, "increases", increases[2:], slices.Repeat([]string{"12000.0±0.0"}, 8))
 }

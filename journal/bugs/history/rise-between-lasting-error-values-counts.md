@@ -12,6 +12,10 @@ A read in which a counter leaves a rest at once is repeated with a search for ho
 
 **Wrong guesses.** Any rise by more than the former total is no error: a small counter that has doubled across a gap does that. Nor does a return confirm a total, which can be an error value itself.
 
+**Its own bug.** An independent, model-made test of the fix reset an idle meter, which then counted 200 times as fast, and got 12,000 ± 12,000 for 7 hours
+(`history-steady-counting-after-reset-stays-in-bound`). Each rise was compared only with the rate before the reset. A second rise at a similar rate now counts;
+see `TestSteadyCountingAfterAResetIsExactHoweverSlowItWasBefore`.
+
 **Tests.** `TestRisesBetweenLastingErrorValuesAreNoIncrease` and `TestCountersThatRestBetweenTheirStepsKeepExactIncreases`. The first passed 200 seeds of each sequence, and the earlier tests 400.
 
 **Cost.** Reads of counters of rare events can take twice as long. A counter that updates rarely has its first step after a reset's jump in the bound too.

@@ -91,7 +91,9 @@ func (b *windowBuilder) followRise(series *seriesTotals, rise counterStep) {
 	isReturn := rise.from.IsResetAfter(total) && !rise.to.IsResetAfter(total)
 	exceedsTotal := total.Value > 0 && size > total.Value && !rise.isAcrossGap && !track.origin.isAcrossGap
 	followsFall := !track.hasRisen && track.origin.getSize() < 0
-	isTooFast := track.countingRate > 0 && rise.getRate() > minOutlierFactor*track.countingRate
+	// A second rise at a similar rate is counting.
+	isTooFast := track.countingRate > 0 && rise.getRate() > minOutlierFactor*track.countingRate &&
+		(!track.hasRisen || rise.getRate() > minOutlierFactor*track.lastRise.getRate())
 	isSuspect := track.isUnconfirmed && (isTooFast || isReturn && (track.hasRested || followsFall) ||
 		(endsFirstRest || exceedsTotal) && !rise.to.isJumpAfter(track.origin.to))
 	// Counting confirms a jump only if it is of a similar size.
