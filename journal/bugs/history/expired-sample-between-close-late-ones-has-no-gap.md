@@ -16,7 +16,9 @@ A summary's weight shows whether all of its samples were an interval apart, so t
 | The time of each such sample | It keeps a key per sample beyond its retention. |
 | Keep the live span as long as the late one | The late rows can arrive after it has expired. |
 
-**Its own bugs.** Seed 6 of `TestSealingAndExpiryUnderRandomFaults` showed two. A hole at the horizon gave the time after it a certain `lost` gap, so such holes now give no reason.
+**Its own bugs.** Seed 6 of `TestSealingAndExpiryUnderRandomFaults` showed two. A hole at the horizon gave the time after it a certain `lost` gap, so such holes now give no reason, and end before the last
+stretch that crosses the horizon. A gap up to the horizon alone made samples and windows disagree in two seeds, because a window knows only gaps that end at a sample. So an expired
+sample right at the horizon, between two that are at most 1.5 intervals apart, is in no gap until the horizon moves on.
 And where the rollups had expired too, a window from the late rows' own rollups was complete while the samples had gaps, so those windows are now decoded.
 
 **Tests.** `TestLiveSampleThatHasExpiredBetweenCloseLateOnesIsInAGap`, `TestEveryExpiredSampleAmongRandomLateOnesIsInAGap`, `TestRegularLateRowsNextToExpiredOnesHaveNoGap`.

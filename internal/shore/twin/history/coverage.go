@@ -27,8 +27,9 @@ type hole struct {
 	startsAtSample, endsAtSample, isBetweenSamples, isUncertain, isLabel, isInTransit bool
 	// isVoid means that a sample outside the read has ended the hole, and hasNoSample that none has.
 	isVoid, hasNoSample bool
-	// isExpired means that it only interrupts samples, and gives no gap its reason.
-	isExpired bool
+	// horizonMs is 0 unless the samples have expired. The hole then gives no gap its reason, and leaves the time from
+	// horizonMs on as it is.
+	horizonMs int64
 }
 
 func newHole(missing *MissingTimes) hole {
@@ -71,7 +72,7 @@ func (h *hole) getStartMs(lastMs, nextMs, intervalMs int64) int64 {
 func (h *hole) interrupts(lastMs, nextMs int64, definition *Definition) bool {
 	distanceMs, endsBetween := nextMs-lastMs, h.maxMs < nextMs
 	switch {
-	case !h.overlaps(lastMs+1, nextMs) || distanceMs <= 1 || h.isLabel:
+	case !h.overlaps(lastMs+1, nextMs) || distanceMs <= 1 || h.isLabel || h.horizonMs != 0 && nextMs > h.horizonMs:
 		return false
 	case h.reason == GapNoData:
 		// A longer distance is a gap anyway, but without an interval that starts too late for a reading before a crash.

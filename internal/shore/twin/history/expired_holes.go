@@ -40,13 +40,18 @@ func (e *extent) findExpiredHoles(ctx context.Context, fromMs, toMs int64) (hole
 			}
 		}
 	}
+	for stream := range holes {
+		for index := range holes[stream] {
+			holes[stream][index].horizonMs = r.state.HorizonMs
+		}
+	}
 	return holes, err
 }
 
 // newExpiredHole returns a hole that interrupts any two samples. Its gap gets GapBeyondRetention, like all before the
 // horizon.
 func newExpiredHole(firstMs, lastMs int64) hole {
-	return hole{timeRange: timeRange{firstMs, lastMs}, reason: GapLost, isSkipped: true, isExpired: true}
+	return hole{timeRange: timeRange{firstMs, lastMs}, reason: GapLost, isSkipped: true}
 }
 
 // appendExpiredSummaries appends to holes those of the Summaries of file in a range of windows.

@@ -14,7 +14,7 @@ func (h *hole) getRank() int {
 	switch {
 	case h.reason == GapNoData && h.isUncertain:
 		return rankCrash
-	case h.reason == GapNoData || h.isExpired:
+	case h.reason == GapNoData || h.horizonMs != 0:
 		return rankNoReason
 	case h.isLabel:
 		return rankLabel
