@@ -122,24 +122,52 @@ func IsTimeout(err error) bool {
 	return errors.As(err, &netErr) && netErr.Timeout()
 }
 
-// Connect opens a session and subscribes. It uses MQTT 3.1.1 if the broker rejects version 5.
+// Connect opens a session and subscribes. It uses MQTT 3.1.1 if the broker rejects version 5. A broker can do that by
+// closing the connection, as one that restarts does too, so it then has to close another after accepting 3.1.1.
 func (b *Broker) Connect(ctx context.Context, options Options) (*Client, error) {
-	var problems []error
 	options.StalledAt = cmp.Or(options.StalledAt, time.Now()) // A stall can delay the TLS handshake too.
-	for _, version := range []protocol{version5{}, version311{}} {
-		dialContext, cancel := context.WithTimeout(ctx, options.Timeout)
-		socket, err := b.Dial(dialContext)
-		cancel()
-		if err != nil {
-			return nil, err
+	c, isFinal, err := b.connectWith(ctx, version5{}, options)
+	if isFinal {
+		return c, err
+	}
+	firstErr := err
+	if !errors.Is(err, errVersionRejected) {
+		// This connection has no will, takes no message, and leaves a session as the next one would.
+		plain := options
+		plain.Will, plain.Filters = nil, nil
+		if c, _, err = b.connectWith(ctx, version311{}, plain); err != nil {
+			return nil, errors.Join(firstErr, err)
 		}
-		c, err := startClient(ctx, socket, version, b, options)
-		if err == nil || errors.Is(err, errRefused) || IsTimeout(err) {
+		c.Close()
+		wasResumed := c.IsResumed
+		defer func() {
+			if c != nil { // The session may be that of the connection above.
+				c.IsResumed = c.IsResumed && wasResumed
+			}
+		}()
+		if c, isFinal, err = b.connectWith(ctx, version5{}, options); isFinal {
 			return c, err
 		}
-		problems = append(problems, fmt.Errorf("connect with MQTT %s: %w", version.getVersion(), err))
 	}
-	return nil, errors.Join(problems...)
+	if c, isFinal, err = b.connectWith(ctx, version311{}, options); !isFinal {
+		err = errors.Join(firstErr, err)
+	}
+	return c, err
+}
+
+// connectWith returns false if another version may succeed.
+func (b *Broker) connectWith(ctx context.Context, version protocol, options Options) (*Client, bool, error) {
+	dialContext, cancel := context.WithTimeout(ctx, options.Timeout)
+	defer cancel()
+	socket, err := b.Dial(dialContext)
+	if err != nil {
+		return nil, true, err
+	}
+	c, err := startClient(ctx, socket, version, b, options)
+	if err == nil || errors.Is(err, errRefused) || IsTimeout(err) {
+		return c, true, err
+	}
+	return nil, false, fmt.Errorf("connect with MQTT %s: %w", version.getVersion(), err)
 }
 
 func startClient(ctx context.Context, socket net.Conn, version protocol, b *Broker, options Options) (*Client, error) {

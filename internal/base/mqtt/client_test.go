@@ -140,6 +140,31 @@ func TestTimeoutSelectsNoOlderVersion(t *testing.T) {
 	}
 }
 
+func TestOnlyABrokerThatClosesEachConnectionOfVersion5SelectsTheOlderVersion(t *testing.T) {
+	for closedCount, expected := range map[int]string{1: "5", 2: "3.1.1"} {
+		listener := expect.Must(net.Listen("tcp", "127.0.0.1:0"))
+		t.Cleanup(func() { _ = listener.Close() })
+		go func() {
+			for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
+				const versionOffset = 8
+				connect := make([]byte, versionOffset+1)
+				if _, _ = io.ReadFull(socket, connect); connect[versionOffset] != 5 {
+					_, _ = socket.Write([]byte{0x20, 2, 0, 0})
+					_, _ = io.Copy(io.Discard, socket)
+				} else if closedCount--; closedCount < 0 {
+					_, _ = socket.Write([]byte{0x20, 3, 0, 0, 0})
+					_, _ = io.Copy(io.Discard, socket)
+				}
+				_ = socket.Close()
+			}
+		}()
+		c := expect.Must((&Broker{Address: listener.Addr().String()}).Connect(t.Context(),
+			Options{KeepAlive: time.Minute, PingInterval: time.Second, Timeout: time.Minute, MaxMessageSize: 99}))
+		c.Close()
+		expect.Equal(t, "the version", c.Version, expected)
+	}
+}
+
 func TestBacklogBeforeTheSubackIsNoTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const messageCount, payloadSize = 3, 8 * progressSize

@@ -21,6 +21,8 @@ const (
 // errRefused is wrapped by a refusal that another protocol version would get too.
 var errRefused = errors.New("the broker refused the connection")
 
+var errVersionRejected = errors.New("the broker does not support the version")
+
 // protocol encodes and decodes the packets that differ between the MQTT versions.
 type protocol interface {
 	getVersion() string
@@ -123,7 +125,7 @@ func (version5) parsePacket(data []byte) (packet, error) {
 		if content.ReasonCode >= minFailureCode && content.ReasonCode != packets5.ConnackUnsupportedProtocolVersion {
 			return packet{}, fmt.Errorf("%w: %s", errRefused, content.Reason())
 		} else if content.ReasonCode != 0 {
-			return packet{}, errors.New("the broker does not support the version")
+			return packet{}, errVersionRejected
 		} else if size := content.Properties.MaximumPacketSize; size != nil {
 			return packet{maxPacketSize: int(min(*size, maxProtocolPacketSize)), isResumed: content.SessionPresent}, nil
 		}

@@ -130,7 +130,7 @@ func TestSavedSessionHasItsSequenceOnlyAfterAStopAndAppliesOnlyToItsURL(t *testi
 	for isFinal, expected := range map[bool]uint32{true: 5, false: 0} {
 		options := Options{URL: "a", Directory: t.TempDir(), KeepsSession: true, Logger: slog.New(slog.DiscardHandler)}
 		c, _, item := newSubscribedClient(options)
-		c.PrepareCommit()()
+		c.PrepareCommit().Finish()
 		addValues(t, c, 5, 1)
 		c.saveSession(isFinal)
 		loaded := New(options).session
@@ -151,4 +151,17 @@ func TestOnlyAnEqualValueWithItsTimestampIsARepeat(t *testing.T) {
 		repeats = append(repeats, message.Changes[len(repeats)].IsRepeat)
 	}
 	expect.Equal(t, "IsRepeat", repeats, []bool{false, true, false})
+}
+
+func TestMessagesThatTheServerHasDroppedAfterACrashAreCounted(t *testing.T) {
+	for firstSequence, expected := range map[uint32]uint64{5: 0, 7: 1} {
+		options := Options{URL: "a", Directory: t.TempDir(), KeepsSession: true, Logger: slog.New(slog.DiscardHandler)}
+		c, s, _ := newSubscribedClient(options)
+		s.Key = 1
+		c.saveSession(false)
+		expect.NoError(t, c.PrepareCommit().Save())
+		c = New(options)
+		addValues(t, c, firstSequence, 1)
+		expect.Equal(t, "the number of losses", c.TakeLossCount(), expected)
+	}
 }

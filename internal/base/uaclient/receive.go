@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -125,32 +124,6 @@ func (c *Client) collectRound(ctx context.Context) error {
 	}
 	c.messages[len(c.messages)-1].IsComplete = true
 	return err
-}
-
-func (c *Client) getNextSequences() map[*subscription]uint32 {
-	sequences := map[*subscription]uint32{}
-	for _, s := range c.session.Subscriptions {
-		sequences[s] = s.NextSequence
-	}
-	return sequences
-}
-
-// PrepareCommit returns the function that lets Receive acknowledge the messages that it has returned so far, or nil if
-// there is no new one.
-func (c *Client) PrepareCommit() (commit func()) {
-	sequences := c.getNextSequences()
-	if len(c.rounds) > 0 {
-		sequences = maps.Clone(c.rounds[0].startSequences)
-	}
-	maps.DeleteFunc(sequences, func(s *subscription, sequence uint32) bool { return sequence == s.CommittedSequence })
-	if len(sequences) == 0 {
-		return nil
-	}
-	return func() {
-		for s, sequence := range sequences {
-			s.CommittedSequence = sequence
-		}
-	}
 }
 
 // receiveRound returns the earliest of the subscriptions' last messages, or nil if one of them has more to send.
@@ -287,6 +260,7 @@ func (c *Client) recoverMessages(ctx context.Context, s *subscription, sequence 
 
 // skipMessages gives up the messages before sequence, which can have had a change of any item of s.
 func (c *Client) skipMessages(s *subscription, sequence uint32) {
+	c.countCrashLoss(s, sequence)
 	if s.NextSequence != 0 && !isBefore(s.NextSequence, sequence) {
 		return
 	}

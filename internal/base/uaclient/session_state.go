@@ -79,7 +79,9 @@ func (c *Client) loadSession() {
 		saved.DefinitionHashes = c.session.DefinitionHashes
 	}
 	saved.followsCrash = !saved.IsFinal
-	c.session = saved
+	if c.session = saved; saved.followsCrash {
+		c.loadSequences()
+	}
 }
 
 func (c *Client) saveSession(isFinal bool) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -20,6 +21,10 @@ const (
 // subscription is one subscription on the server.
 type subscription struct {
 	ID uint32
+	// Key is random, because a server that has restarted uses an ID again. It is 0 in an earlier release's session.
+	Key uint64
+	// crashSequence is that of sequenceFile until the first message after a crash, and otherwise 0.
+	crashSequence uint32
 	// NextSequence is that of the first message that has not been delivered, or 0 if that is unknown.
 	NextSequence uint32 `json:"-"`
 	// CommittedSequence is the same for the first message that the caller may still need again.
@@ -79,7 +84,7 @@ func (c *Client) createSubscription(ctx context.Context) (*subscription, error) 
 	if len(c.session.Subscriptions) >= c.limits.subscriptionCount {
 		return nil, nil
 	}
-	s := &subscription{NextSequence: 1, CommittedSequence: 1, heardAt: time.Now()}
+	s := &subscription{Key: rand.Uint64(), NextSequence: 1, CommittedSequence: 1, heardAt: time.Now()}
 	p := c.getParameters(s)
 	response, err := send[*ua.CreateSubscriptionResponse](ctx, c, &ua.CreateSubscriptionRequest{
 		RequestedPublishingInterval: p.RequestedPublishingInterval, RequestedLifetimeCount: p.RequestedLifetimeCount,

@@ -42,6 +42,8 @@ type mqttAdapter struct {
 	persistentDecoders, cleanDecoders, rereadDecoders topicDecoders
 	hasPersistentSession                              bool
 	binding                                           idBinding
+	// firstDeviceID is the deviceID before the deployment's authority was replaced, or empty.
+	firstDeviceID string
 	// savedTopic is the filter that the persistent session has subscribed to, or empty if that is unknown.
 	savedTopic string
 	// deadLetters is nil without a data directory.

@@ -27,7 +27,8 @@ var errBoundProbe = errors.New("the broker binds the client ID to the user, so l
 
 // getPersistentClientID includes the topic filter, so that another filter starts another session.
 func (a *mqttAdapter) getPersistentClientID() string {
-	return cmp.Or(a.settings.ClientID, fmt.Sprintf("twinsync%.7x", sha256.Sum256([]byte(a.deviceID+a.settings.Topic))))
+	hash := sha256.Sum256([]byte(cmp.Or(a.firstDeviceID, a.deviceID) + a.settings.Topic))
+	return cmp.Or(a.settings.ClientID, fmt.Sprintf("twinsync%.7x", hash))
 }
 
 func (a *mqttAdapter) newClientOptions(clientID, filter string) mqtt.Options {
@@ -78,7 +79,7 @@ func (a *mqttAdapter) connectProbe(ctx context.Context) (*mqtt.Client, error) {
 }
 
 // openConnections sets the clients that s needs. The caller closes them, also after an error.
-func (s *mqttSession) openConnections(ctx context.Context) (err error) {
+func (s *mqttSession) openConnections(ctx context.Context, writer *rowWriter) (err error) {
 	var client *mqtt.Client
 	s.hasPersistentSession = s.deviceID != "" && s.settings.TimeFormat != table.TimeArrival
 	switch {
@@ -92,7 +93,7 @@ func (s *mqttSession) openConnections(ctx context.Context) (err error) {
 			s.binding = unboundID
 		}
 	default:
-		return s.openPersistentConnections(ctx)
+		return s.openPersistentConnections(ctx, writer)
 	}
 	if err == nil {
 		s.clean = client
@@ -100,7 +101,7 @@ func (s *mqttSession) openConnections(ctx context.Context) (err error) {
 	return err
 }
 
-func (s *mqttSession) openPersistentConnections(ctx context.Context) error {
+func (s *mqttSession) openPersistentConnections(ctx context.Context, writer *rowWriter) error {
 	options := s.newClientOptions(s.getPersistentClientID(), s.settings.Topic)
 	options.IsPersistent, options.QoS = true, 1
 	options.ReportLowerQoS = func() {
@@ -115,6 +116,9 @@ func (s *mqttSession) openPersistentConnections(ctx context.Context) error {
 	}
 	if s.savedTopic != s.settings.Topic {
 		s.savedTopic, s.hasUnsavedOrigins = s.settings.Topic, true
+	} else if !client.IsResumed {
+		writer.sink.AddSourceLosses(1)
+		writer.warn(lossWarning, "the broker no longer has the device's session and its queued messages", nil)
 	}
 	if s.settings.RequiresTime() || s.binding == boundID {
 		s.persistent = client
@@ -124,7 +128,7 @@ func (s *mqttSession) openPersistentConnections(ctx context.Context) error {
 		client.Close()
 		s.logger.Warn("the broker binds the client ID to the user, so only messages with a timestamp are read; " +
 			"if they have none, set source.time_format to arrival")
-		return s.openPersistentConnections(ctx)
+		return s.openPersistentConnections(ctx, writer)
 	}
 	// A broker may close a connection with another ID than client_id's, without a response.
 	if s.settings.ClientID != "" && !mqtt.IsTimeout(err) && client.Context.Err() == nil {

@@ -26,8 +26,8 @@ type TopicTag struct {
 }
 
 // DiscoverMQTT listens with a clean session until ctx ends. It returns the completed mapping of settings, and the
-// readings that it finds with that, in the order of their topics.
-func DiscoverMQTT(ctx context.Context, settings config.Source) (table.Mapping, []TopicTag, error) {
+// readings that it finds with that, in the order of their topics. It logs what else may matter.
+func DiscoverMQTT(ctx context.Context, settings config.Source, logger *slog.Logger) (table.Mapping, []TopicTag, error) {
 	s, err := New(Options{Settings: settings, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return nil, nil, err
@@ -63,6 +63,11 @@ func DiscoverMQTT(ctx context.Context, settings config.Source) (table.Mapping, [
 	if err != nil {
 		return nil, nil, err
 	}
+	texts, times := record.ListUnreadFields(bytes.NewReader(all), settings.Format)
+	if times != nil {
+		logger.Warn("further fields hold a time; if one is that of the readings, put it in mapping.time",
+			"fields", times, "chosen", settings.Mapping[table.RoleTime])
+	}
 	var tags []TopicTag
 	for _, topic := range topics {
 		payloads := payloadsByTopic[topic]
@@ -78,7 +83,13 @@ func DiscoverMQTT(ctx context.Context, settings config.Source) (table.Mapping, [
 				tags = append(tags, TopicTag{found[index], topic, identities})
 			}
 		}
-		err = cmp.Or(err, topicErr)
+		if err = cmp.Or(err, topicErr); found == nil {
+			texts = append(texts, topic)
+		}
+	}
+	if texts != nil {
+		logger.Warn("leaving out the fields and topics without a number; to read a text, add a channel with states",
+			"count", len(texts), "names", texts[:min(len(texts), maxIgnoredCount)])
 	}
 	if tags == nil {
 		return nil, nil, cmp.Or(err, fmt.Errorf("no message has arrived on the topic %q", settings.Topic))

@@ -11,6 +11,7 @@ import (
 	"encoding/pem"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"slices"
 	"strconv"
@@ -199,7 +200,7 @@ func TestDiscoverMQTT(t *testing.T) {
 	expect.NoError(t, settings.Complete(""))
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
-	mapping, tags, err := DiscoverMQTT(ctx, settings)
+	mapping, tags, err := DiscoverMQTT(ctx, settings, slog.New(slog.DiscardHandler))
 	expect.NoError(t, err)
 	expect.Equal(t, "the mapping", mapping.String(),
 		"{tag: ['tags.name'], value: ['value', 'tags.value'], time: ['ts', 'arrival'], unit: ['tags.unit'], "+
@@ -217,9 +218,38 @@ func TestDiscoverMQTTFindsTheMachinesOfAnIDColumn(t *testing.T) {
 	expect.NoError(t, settings.Complete(""))
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
-	_, tags, err := DiscoverMQTT(ctx, settings)
+	_, tags, err := DiscoverMQTT(ctx, settings, slog.New(slog.DiscardHandler))
 	expect.NoError(t, err)
 	expect.Equal(t, "the tags", fmt.Sprint(tags), "[{{wind wind } park map[id:[1 2]]}]")
+}
+
+func TestDiscoverMQTTNamesTextsAndFurtherTimes(t *testing.T) {
+	t.Parallel()
+	port, _ := StartOpenBroker(t, "")
+	publishMessage(t, port, "park/t1", `{"ts": 1799323200, "user_ts": 1799323100, "state": "Running", "wind": 7}`, "-r")
+	publishMessage(t, port, "park/mode", "Manual", "-r")
+	settings := config.Source{URL: "mqtt://127.0.0.1:" + port + "/park/#"}
+	expect.NoError(t, settings.Complete(""))
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	var log strings.Builder
+	_, _, err := DiscoverMQTT(ctx, settings, slog.New(slog.NewTextHandler(&log, nil)))
+	expect.NoError(t, err)
+	expect.Contains(t, log.String(), "fields=[user_ts] chosen=[ts]")
+	expect.Contains(t, log.String(), `names="[state park/mode]"`)
+}
+
+func TestMQTTSessionThatTheBrokerHasLostIsCounted(t *testing.T) {
+	t.Parallel()
+	port, _ := StartOpenBroker(t, "")
+	s, r := newSource(t, Options{Settings: config.Source{URL: "mqtt://127.0.0.1:" + port + "/park"}}, "\nwind,0,0,high")
+	s.deviceID, s.directory = "wtg1", t.TempDir()
+	runSource(t, s, r)
+	r.waitForLog(t, "connected to the source", 1)
+	expect.Equal(t, "whether the first session is a loss", strings.Contains(r.GetLog(), "no longer has"), false)
+	// A clean connection with the same ID deletes the session.
+	publishMessage(t, port, "other", "1", "-i", s.adapter.(*mqttAdapter).getPersistentClientID())
+	r.waitForLog(t, "no longer has the device's session", 1)
 }
 
 // syncSink is a Recorder whose disk syncs only if isWorking.

@@ -128,3 +128,19 @@ func TestAllFilesOfDeadLettersPrecedeTheMessageThatReleasesThem(t *testing.T) {
 			sample{noonMs, "7"}, sample{noonMs + 100, "7"}, sample{noonMs + 200, "7"}, sample{noonMs + 300, "8"})
 	})
 }
+
+func TestClientIDOutlastsOnlyAReplacedAuthority(t *testing.T) {
+	directory := t.TempDir()
+	getClientID := func(deviceID string, followsRenewal bool) string {
+		s, r := newSource(t, Options{Settings: config.Source{URL: "mqtt://127.0.0.1/park"}}, "\nwind,0,0,high")
+		s.directory, s.deviceID, s.followsRenewal = directory, deviceID, followsRenewal
+		a := s.adapter.(*mqttAdapter)
+		a.openState(newRowWriter(s, r))
+		expect.NoError(t, a.storeCommit(&commit{origins: a.encodeOrigins()}))
+		return a.getPersistentClientID()
+	}
+	first := getClientID("01/plant/t1/", false)
+	expect.Equal(t, "the ID with a new authority", getClientID("02/plant/t1/", true), first)
+	expect.Equal(t, "the ID after a further renewal", getClientID("02/plant/t1/", false), first)
+	expect.Equal(t, "whether another deployment has it", getClientID("03/plant/t1/", false) == first, false)
+}

@@ -92,7 +92,7 @@ func (a *mqttAdapter) runSession(ctx context.Context, writer *rowWriter) (err er
 			}
 		}
 	}()
-	if err := s.openConnections(ctx); err != nil {
+	if err := s.openConnections(ctx, writer); err != nil {
 		return err
 	}
 	a.resetTopics()

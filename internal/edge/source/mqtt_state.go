@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -27,6 +28,9 @@ type savedOrigins struct {
 	Filter map[string]string `json:"filter"`
 	// Topic is mqttAdapter.savedTopic.
 	Topic string `json:"topic,omitempty"`
+	// FirstDeviceID is that of mqttAdapter, and applies to DeviceID.
+	DeviceID      string `json:"device_id,omitempty"`
+	FirstDeviceID string `json:"first_device_id,omitempty"`
 	// BoundUser is the describeUser of a device whose client ID the broker binds, or empty.
 	BoundUser string `json:"bound_user,omitempty"`
 	// Channels is keyed by getOriginKey.
@@ -62,6 +66,12 @@ func (a *mqttAdapter) openState(writer *rowWriter) {
 	}
 	saved, err := readOrigins(a.directory)
 	a.savedTopic = saved.Topic
+	_, savedName, _ := strings.Cut(saved.DeviceID, "/")
+	if _, name, _ := strings.Cut(a.deviceID, "/"); saved.DeviceID == a.deviceID {
+		a.firstDeviceID = saved.FirstDeviceID
+	} else if a.hasUnsavedOrigins = true; a.followsRenewal && savedName == name {
+		a.firstDeviceID = cmp.Or(saved.FirstDeviceID, saved.DeviceID)
+	}
 	originsByLocation := map[string][]record.Origin{}
 	for key, origins := range saved.Channels {
 		originsByLocation[removeChannelName(key)] = origins
@@ -89,6 +99,7 @@ func (a *mqttAdapter) openState(writer *rowWriter) {
 
 func (a *mqttAdapter) encodeOrigins() []byte {
 	saved := savedOrigins{Filter: a.settings.Filter, Topic: a.savedTopic, Channels: map[string][]record.Origin{}}
+	saved.DeviceID, saved.FirstDeviceID = a.deviceID, a.firstDeviceID
 	if a.binding == boundID {
 		saved.BoundUser = a.describeUser()
 	}

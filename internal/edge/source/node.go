@@ -85,6 +85,7 @@ func (n *Node) loadSetup(loaded device.Config) (*nodeSetup, error) {
 	}
 	source.deviceID = fmt.Sprintf("%x/%s/%s/",
 		credential.DeploymentID, credential.Site, credential.Node)
+	source.followsRenewal = credential.FollowsRenewal
 	setup.device.SkipRepeats, setup.device.Logger = source.canRepeat, n.logger
 	settings := &setup.inputs.settings
 	for _, path := range []string{settings.PasswordFile, settings.ServerCertificate, settings.ClientCertificate} {

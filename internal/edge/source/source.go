@@ -103,7 +103,9 @@ type Source struct {
 	decisionCount int
 	// deviceID is unique among the devices of all deployments, and empty for a probe.
 	deviceID string
-	adapter  adapter
+	// followsRenewal is pki.Credential.FollowsRenewal.
+	followsRenewal bool
+	adapter        adapter
 	// scanInterval is the configured interval, and minInterval the Interval that it gives to every channel.
 	scanInterval, minInterval time.Duration
 	// reconnects is false for standard input.

@@ -19,7 +19,7 @@ func discoverMessages(
 	options.Logger.Info("listening", "topic", settings.Topic, "duration", options.Duration.String())
 	listenContext, cancel := context.WithTimeout(ctx, options.Duration)
 	defer cancel()
-	mapping, found, err := source.DiscoverMQTT(listenContext, settings)
+	mapping, found, err := source.DiscoverMQTT(listenContext, settings, options.Logger)
 	if err = cmp.Or(ctx.Err(), err); err != nil {
 		return nil, nil, err
 	}

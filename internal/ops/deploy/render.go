@@ -382,6 +382,9 @@ func (r *renderer) renderDevices(site Site) error {
 				}
 			}
 			warning := fmt.Sprintf("%s: ignoring the columns %q", group.Channels, ignored)
+			if settings.Source.URL == "" {
+				warning += ", which stay in the list, until the plan has a source that uses them"
+			}
 			if len(ignored) > 0 && !slices.Contains(r.warnings, warning) {
 				r.warnings = append(r.warnings, warning)
 			}

@@ -70,6 +70,9 @@ type Credential struct {
 	// InstalledTrust and DeploymentID are those of that file, whatever has renewed it.
 	InstalledTrust Trust
 	DeploymentID   []byte
+	// FollowsRenewal means that the file has replaced one which its authority had renewed, so that both belong to one
+	// deployment even if their DeploymentID differs.
+	FollowsRenewal bool
 	renewal        renewal
 	// exemptRotation is the argument of ExemptFromRotation, or 0.
 	exemptRotation uint64

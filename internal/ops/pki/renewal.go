@@ -45,14 +45,18 @@ func (c *Credential) loadRenewal() {
 	c.renewal = renewal{InstalledSerial: c.Serial}
 	var found renewal
 	text, _ := os.ReadFile(c.path + renewalExtension)
-	if json.Unmarshal(text, &found) != nil || found.InstalledSerial != c.Serial {
+	if json.Unmarshal(text, &found) != nil {
+		return
+	}
+	leaf, leafErr := x509.ParseCertificate(found.Certificate)
+	if found.InstalledSerial != c.Serial {
+		c.FollowsRenewal = leafErr == nil && slices.Equal(leaf.AuthorityKeyId, c.DeploymentID)
 		return
 	}
 	c.renewal = found
 	if trust, err := ParseTrust(found.Authorities...); err == nil && len(found.Authorities) > 0 {
 		c.Trust, c.Roots = trust, trust.newPool()
 	}
-	leaf, leafErr := x509.ParseCertificate(found.Certificate)
 	if key, err := x509.ParsePKCS8PrivateKey(found.Key); err == nil && leafErr == nil {
 		c.Peer = GetPeer(leaf)
 		c.Certificate = tls.Certificate{Certificate: [][]byte{leaf.Raw}, PrivateKey: key, Leaf: leaf}

@@ -178,3 +178,38 @@ func (j *jsonDocument) applyDefaultRoles() (unmapped *jsonNode) {
 	}
 	return unmapped
 }
+
+// ListUnreadFields returns the sorted paths in input's JSON documents that hold a text without a use or a machine's
+// name, and those with a time that format does not take.
+func ListUnreadFields(input io.Reader, format table.Format) (texts, times []string) {
+	documents, err := ReadDocuments(input, "", format)
+	decoder, decoderErr := NewDecoder(Options{Format: format})
+	if err != nil || decoderErr != nil {
+		return nil, nil // Reading the input reports it.
+	}
+	isTimeByPath := map[string]bool{}
+	for _, root := range documents.roots {
+		j, err := decoder.newDocument(root)
+		if err != nil {
+			continue
+		}
+		for _, n := range j.nodes {
+			switch role := n.getRole(); {
+			case n.field < 0 || role != "" && role != table.RoleIgnore && role != table.RoleIdentity:
+			case resemblesTime(n.text):
+				isTimeByPath[n.path] = true
+			case n.kind == textValue && !isNumeric(n.text) && !IsMachineName(n.path) &&
+				n.text != "true" && n.text != "false":
+				isTimeByPath[n.path] = false
+			}
+		}
+	}
+	for _, path := range slices.Sorted(maps.Keys(isTimeByPath)) {
+		if isTimeByPath[path] {
+			times = append(times, path)
+		} else {
+			texts = append(texts, path)
+		}
+	}
+	return texts, times
+}
