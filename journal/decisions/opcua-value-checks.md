@@ -13,10 +13,14 @@ counted as a confirmation.
 | Make an unconfirmed value a fault | Not built. A slow server would lose most of its right readings for good. |
 | Dispute it afterwards | Not built. Only held samples can be disputed, and the wrong value would be live first. |
 | Wait for the Read between two Publish requests | Not built. A queue of one value overwrites changes meanwhile, and a server that answers each request with one waiting message falls behind without limit. |
-| Hold back only the nodes concerned | Not built. Their changes would be late within their scans, and most analogue tags have a unit anyway. |
-| **Queue whole rounds, and read beside the Publish requests** | Chosen. With a Read of 400 ms, history had all of about 2,280 changes in 9 runs with six faults each. |
+| Queue whole rounds behind one Read at a time | Built first (195d569e). One `low` tag's Read of 1.2 s [made `high` stale](../bugs/sources/fixes-one-slow-unit-makes-high-stale.md) in 52 to 81% of the replies. |
+| **Queue whole rounds for 250 ms, and then only the slow nodes** | Chosen. `high` was stale in 0 of 100 replies there. With a Read of 400 ms, history had all 2,297 changes of a run with six faults. |
+| Send Reads ahead, so that one arrives with each publication | Not built. It would hide the network's round trip, but needs a bound on that, and servers are usually on the device's LAN. |
 
 A check that ends within half a publishing interval is awaited, so that a fast server's values wait for one round trip and not for the next round.
+
+A slow check is halved only once a later Read has been answered. A server that answers in order is slow as a whole, and further requests would
+multiply its delay.
 
 ## What went wrong first
 

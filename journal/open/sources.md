@@ -14,6 +14,14 @@
 163 variants of a wide table, a long table and a JSON document, as spreadsheets and editors save them, gave no silent
 misread. A spreadsheet's day number beside a time column is refused with a message that names the field.
 
+`CreateSession`'s endpoints are not compared with the discovered ones. Someone on the path could only choose among three policies that are not deprecated,
+because the device never lowers the mode, and refuses a password without encryption.
+
+## Drops that are not counted
+
+MQTT does not tell a client what the broker drops beyond its queue limit. Packet identifiers need not be consecutive, and Mosquitto's counter under `$SYS` is for
+all clients. A polled OPC UA node's short change, and one that a server samples away, send nothing either. History has a gap wherever an interval shows one.
+
 ## A stopped controller with one moving tag
 
 It stays fresh, flagged `held`. A tag that comes to rest and a controller that stops give the device the same messages for any length of time:

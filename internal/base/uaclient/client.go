@@ -75,6 +75,7 @@ type Client struct {
 // New returns a disconnected client, with the session that an earlier one has left in options.Directory.
 func New(options Options) *Client {
 	c := &Client{options: options}
+	c.unchecked, c.createdAt = map[*Item][]*Change{}, time.Now()
 	c.valueSize.Store(minValueSize)
 	c.types.Store(new(typeCache))
 	c.loadSession()

@@ -165,3 +165,25 @@ func TestMessagesThatTheServerHasDroppedAfterACrashAreCounted(t *testing.T) {
 		expect.Equal(t, "the number of losses", c.TakeLossCount(), expected)
 	}
 }
+
+func TestUncheckedChangeDelaysOnlyItsOwnItemAndTheCommitWhenTheConnectionEnds(t *testing.T) {
+	c, s, slow := newSubscribedClient(Options{})
+	s.CommittedSequence = s.NextSequence
+	value, other := &ua.DataValue{Value: ua.MustVariant(1.0)}, &Item{}
+	c.messages = []*Message{{Changes: []Change{
+		{Item: slow, Value: value, unitProperty: slow.Node}, {Item: other, Value: value},
+		{Item: slow, Value: &ua.DataValue{Status: ua.StatusBadSensorFailure}},
+	}}}
+	c.queueRound(c.getNextSequences())
+	s.NextSequence++
+	listItems := func(messages []*Message) []*Item {
+		return mapSlice(messages[0].Changes, func(change Change) *Item { return change.Item })
+	}
+	expect.Equal(t, "whether only the other item passes",
+		slices.Equal(listItems(c.releaseMessages(true)), []*Item{other}), true)
+	expect.Equal(t, "whether there is a commit", c.PrepareCommit() != nil, false)
+	c.applyCheck(&valueCheck{poll: &poll{}, lastOrdinal: c.lastOrdinal}, slow, Unit{})
+	expect.Equal(t, "whether both of its changes follow",
+		slices.Equal(listItems(c.releaseMessages(false)), []*Item{slow, slow}), true)
+	expect.Equal(t, "whether there is a commit then", c.PrepareCommit() != nil, true)
+}

@@ -2,7 +2,6 @@ package uaclient
 
 import (
 	"encoding/json"
-	"maps"
 	"os"
 	"path/filepath"
 
@@ -31,8 +30,8 @@ func (c *Client) getNextSequences() map[*subscription]uint32 {
 // PrepareCommit returns nil if Receive has returned no new message.
 func (c *Client) PrepareCommit() *Commit {
 	commit := &Commit{sequences: c.getNextSequences()}
-	if len(c.rounds) > 0 {
-		commit.sequences = maps.Clone(c.rounds[0].startSequences)
+	if r := c.findUnreleasedRound(); r != nil {
+		commit.sequences = r.startSequences
 	}
 	sequenceByKey, isNew := map[uint64]uint32{}, false
 	for s, sequence := range commit.sequences {

@@ -61,6 +61,7 @@ type Item struct {
 	// hasDelivered means that Receive has returned a value, and isGood that the last one has a good status.
 	hasDelivered, isGood bool
 	metadata             metadata
+	itemCheck
 }
 
 // IsPolled reports whether the item is read once per ScanInterval.
@@ -128,6 +129,9 @@ func (c *Client) SetItems(ctx context.Context, nodes []*ua.NodeID) ([]*Item, err
 	for _, item := range pending {
 		item.SamplingMs = float64(c.options.ScanInterval.Milliseconds())
 		c.session.Items[c.assignHandle(item)] = item
+	}
+	for index, item := range items {
+		item.priority = index
 	}
 	if err := c.readFirstMetadata(ctx, items); err != nil {
 		return nil, fmt.Errorf("read the nodes' units: %w", err)

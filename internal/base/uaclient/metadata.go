@@ -127,25 +127,36 @@ func (c *Client) recordMetadata() (hasChanged bool) {
 	return hasChanged
 }
 
-// startMetadataCheck starts the periodic read if it is due.
-func (c *Client) startMetadataCheck(ctx context.Context) {
-	if c.metadataCheck != nil || time.Since(c.pendingCheckedAt) < pendingUnitInterval {
+// metadataCheck is the periodic read of some items.
+type metadataCheck struct {
+	// poll is nil unless one is in progress or its result is waiting.
+	*poll
+	// These are the last starts of a read of all of its items, and of those whose metadata is unknown.
+	allCheckedAt, pendingCheckedAt time.Time
+}
+
+// startMetadataCheck starts check if it is due: for the items that are in commonGroup, or if isSlow for the others.
+func (c *Client) startMetadataCheck(ctx context.Context, check *metadataCheck, isSlow bool) {
+	if check.poll != nil || time.Since(check.pendingCheckedAt) < pendingUnitInterval {
 		return
 	}
-	isFull := time.Since(c.allCheckedAt) >= metadataInterval
-	if c.pendingCheckedAt = time.Now(); isFull {
-		c.allCheckedAt = c.pendingCheckedAt
+	isFull := time.Since(check.allCheckedAt) >= metadataInterval
+	if check.pendingCheckedAt = time.Now(); isFull {
+		check.allCheckedAt = check.pendingCheckedAt
 	}
-	isDue := func(item *Item) bool { return isFull || item.metadata.IsPending() || item.metadata.types.isOutdated }
-	c.metadataCheck = c.startPoll(ctx, isDue,
+	isDue := func(item *Item) bool {
+		return isSlow == (item.checkGroup != commonGroup) &&
+			(isFull || item.metadata.IsPending() || item.metadata.types.isOutdated)
+	}
+	check.poll = c.startPoll(ctx, isDue,
 		func(ctx context.Context, p *poll) error { return c.runMetadataRead(ctx, &p.metadataRead, true) })
 }
 
 // finishMetadataCheck follows a round that began after the check's end, and so had the values that precede a change.
 // The next check repeats what has failed.
-func (c *Client) finishMetadataCheck() {
-	c.applyMetadataRead(&c.metadataCheck.metadataRead)
-	if stopPoll(&c.metadataCheck); c.recordMetadata() {
+func (c *Client) finishMetadataCheck(check *metadataCheck) {
+	c.applyMetadataRead(&check.metadataRead)
+	if stopPoll(&check.poll); c.recordMetadata() {
 		c.saveSession(false)
 	}
 }

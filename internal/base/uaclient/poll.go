@@ -72,8 +72,10 @@ func stopPoll(p **poll) {
 
 func (c *Client) stopPolls() {
 	stopPoll(&c.valuePoll)
-	stopPoll(&c.metadataCheck)
-	stopPoll(&c.valueCheck)
+	for index := range c.metadataChecks {
+		stopPoll(&c.metadataChecks[index].poll)
+	}
+	c.stopChecks()
 }
 
 // startValuePoll reads the items that are polled or need a Read, if that is due. It then reads their metadata, because

@@ -34,6 +34,9 @@ type Change struct {
 	types        *typeCache
 	// announcedBits holds the metadataBits that Value came with.
 	announcedBits ua.StatusCode
+	// isUnchecked means that it is in valueChecks.unchecked, where ordinal numbers it.
+	isUnchecked bool
+	ordinal     uint64
 	// hash becomes Item.LastHash.
 	hash uint64
 	// isRead means that a poll has read Value, and then its metadata.
@@ -49,8 +52,11 @@ type Message struct {
 	// SendTime is the server's timestamp of the response, and PublishTime that of the message. Either can be zero.
 	SendTime, PublishTime time.Time
 	Changes               []Change
-	// IsComplete means that every change which the server had noticed by PublishTime has been delivered.
+	// IsComplete means that every change which the server had noticed by PublishTime has been delivered, except those
+	// that wait for a slow check.
 	IsComplete bool
+	// IsDeferred means that it has such changes of a message that Receive has returned, with that message's times.
+	IsDeferred bool
 	// IsNew means that no earlier connection or process has had a change of it, unless that is a repeat.
 	IsNew bool
 }
@@ -60,13 +66,15 @@ type receiver struct {
 	messages         []*Message
 	acknowledgements []*ua.SubscriptionAcknowledgement
 	lossCount        uint64
-	// valuePoll and metadataCheck are nil unless one is in progress or its result is waiting.
-	valuePoll, metadataCheck *poll
-	// pollAt is when the next valuePoll is due. The others are the starts of the last metadataCheck of each kind.
-	pollAt, allCheckedAt, pendingCheckedAt time.Time
+	// valuePoll is nil unless one is in progress or its result is waiting. pollAt is when the next is due.
+	valuePoll *poll
+	pollAt    time.Time
+	// The second of metadataChecks is for the items whose checks are slow.
+	metadataChecks [2]metadataCheck
 	// capacityRetryAt is when polled items may be offered to the server again.
 	capacityRetryAt time.Time
-	checkQueue
+	valueChecks
+	roundQueue
 }
 
 // TakeLossCount returns the number of lost messages, queue overflows and lost subscriptions since the last call.
@@ -75,8 +83,8 @@ func (c *Client) TakeLossCount() (count uint64) {
 	return count
 }
 
-// Receive waits for one round, in which each subscription reports. It returns the messages of the rounds whose metadata
-// is confirmed, in order. They are valid also with an error, after which the caller has to connect anew. The server
+// Receive waits for one round, in which each subscription reports. It returns the changes whose metadata is
+// confirmed, in order. They are valid also with an error, after which the caller has to connect anew. The server
 // keeps them until they are committed.
 func (c *Client) Receive(ctx context.Context) (messages []*Message, err error) {
 	if err = ctx.Err(); err == nil {
@@ -84,7 +92,9 @@ func (c *Client) Receive(ctx context.Context) (messages []*Message, err error) {
 		err = c.collectRound(ctx)
 		c.queueRound(sequences)
 	}
-	messages = c.releaseRounds(ctx, err != nil || ctx.Err() != nil)
+	isLast := err != nil || ctx.Err() != nil
+	c.advanceChecks(ctx, isLast)
+	messages = c.releaseMessages(isLast)
 	for _, message := range messages {
 		for _, change := range message.Changes {
 			change.Item.LastHash = change.hash
@@ -103,16 +113,23 @@ func (c *Client) collectRound(ctx context.Context) error {
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(closeTimeout, cancel) })()
 	c.messages = nil
-	hasPollResult, hasCheckResult := c.valuePoll.isDone(), c.metadataCheck.isDone()
+	hasPollResult := c.valuePoll.isDone()
 	c.startValuePoll(ctx)
-	c.startMetadataCheck(ctx)
+	var doneChecks []*metadataCheck
+	for index := range c.metadataChecks {
+		if check := &c.metadataChecks[index]; check.isDone() {
+			doneChecks = append(doneChecks, check)
+		} else {
+			c.startMetadataCheck(ctx, check, index > 0)
+		}
+	}
 	first, err := c.receiveRound(requestContext)
 	if c.describeChanges(requestContext); first == nil {
 		return err
 	}
 	last := c.messages[len(c.messages)-1]
-	if hasCheckResult {
-		c.finishMetadataCheck()
+	for _, check := range doneChecks {
+		c.finishMetadataCheck(check)
 	}
 	if hasPollResult && c.valuePoll != nil { // A loss in this round has discarded it otherwise.
 		err = c.finishValuePoll(last)

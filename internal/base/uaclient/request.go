@@ -198,10 +198,12 @@ func newReadValueID(node *ua.NodeID, attribute ua.AttributeID) *ua.ReadValueID {
 // Read returns attribute of each node. Its MaxAge of 0 excludes the server's cache.
 func (c *Client) Read(ctx context.Context, attribute ua.AttributeID, nodes []*ua.NodeID) ([]*ua.DataValue, error) {
 	return sendBatches(&c.limits.read, nodes, func(batch []*ua.NodeID) ([]*ua.DataValue, error) {
+		startedAt := time.Now()
 		response, err := c.sendRead(ctx, attribute, batch...)
 		if err != nil {
 			return nil, err
 		}
+		c.observeRead(startedAt)
 		return response.Results, nil
 	}, func(status ua.StatusCode) *ua.DataValue { return &ua.DataValue{Status: status} })
 }

@@ -187,6 +187,6 @@ func (c *Client) resumeSubscriptions(ctx context.Context) error {
 		item.isResumed = !item.IsPolled()
 	}
 	c.session.needsTransfer, c.capacityRetryAt, c.acknowledgements = false, time.Time{}, nil
-	c.allCheckedAt = time.Time{}
+	c.metadataChecks = [len(c.metadataChecks)]metadataCheck{}
 	return nil
 }

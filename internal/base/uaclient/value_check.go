@@ -1,51 +1,60 @@
 package uaclient
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/gopcua/opcua/ua"
 )
 
-// round is what one Receive has collected.
-type round struct {
-	messages []*Message
-	// startSequences holds each subscription's NextSequence before the round.
-	startSequences map[*subscription]uint32
-	// unchecked holds the changes whose metadata has not been read since their arrival.
-	unchecked []*Change
+const (
+	// slowCheckDelay is the time beyond the fastest Read from which a check delays only its own items.
+	slowCheckDelay = 250 * time.Millisecond
+	// The items of a group share a request. All are in commonGroup until a check of theirs is slow. lastGroup takes
+	// those that no other group is left for, and a check with noGroup has been replaced by its halves.
+	noGroup, commonGroup, lastGroup = -1, 0, 12
+	// maxCommonCheckCount checks of commonGroup can be outstanding, and one of each other group.
+	maxCommonCheckCount = 2
+)
+
+// valueChecks confirms the metadata of each change by a Read after its arrival, because a server need not announce a
+// change of a unit or a definition. The Reads run beside the Publish requests.
+type valueChecks struct {
+	// unchecked holds each item's changes that wait for a check, in order. It outlives a connection.
+	unchecked map[*Item][]*Change
+	checks    []*valueCheck
+	// lastOrdinal is that of the newest change.
+	lastOrdinal uint64
+	// commonCheckDuration is that of the last check of commonGroup.
+	commonCheckDuration time.Duration
+	// These describe the answered Reads of the connection, in nanoseconds: the least duration, and the latest start
+	// since the client's creation.
+	minReadDuration, latestReadStart atomic.Int64
+	createdAt                        time.Time
 }
 
-// checkQueue holds back rounds until the server has confirmed the metadata of their values, because it need not
-// announce a change of a unit or a definition. The Read runs beside the Publish requests, so a slow one only adds its
-// duration to the values' age.
-type checkQueue struct {
-	// rounds is in order of arrival, and outlives a connection.
-	rounds []*round
-	// valueCheck is nil, or reads the metadata of the first checkedRoundCount rounds.
-	valueCheck        *poll
-	checkedRoundCount int
-	// isCheckSlow means that Receive has not waited for the end of the last valueCheck.
-	isCheckSlow bool
-	// checkFailedAt is the first of the present connection's consecutive failures of valueCheck, or zero.
+// itemCheck is the state of one item in valueChecks.
+type itemCheck struct {
+	// priority is the item's index in the argument of SetItems.
+	priority, checkGroup int
+	// requestedOrdinal is the last change that an outstanding check covers.
+	requestedOrdinal uint64
+	// checkFailedAt is the first of the present connection's consecutive failures, or zero.
 	checkFailedAt time.Time
 }
 
-// queueRound appends c.messages to c.rounds.
-func (c *Client) queueRound(startSequences map[*subscription]uint32) {
-	r := &round{messages: c.messages, startSequences: startSequences}
-	for _, message := range c.messages {
-		for index := range message.Changes {
-			if change := &message.Changes[index]; change.needsCheck() {
-				r.unchecked = append(r.unchecked, change)
-			}
-		}
-	}
-	if len(r.messages) > 0 {
-		c.rounds = append(c.rounds, r)
-	}
+// valueCheck covers the changes of its items up to lastOrdinal. The err of its poll is that of the definitions.
+type valueCheck struct {
+	*poll
+	group       int
+	lastOrdinal uint64
+	startedAt   time.Time
+	// unitErr is set when the poll is done.
+	unitErr error
 }
 
 func (change *Change) needsCheck() bool {
@@ -61,102 +70,164 @@ func (change *Change) hasStructure() bool {
 	return builtIn == ua.TypeIDExtensionObject || builtIn == ua.TypeIDVariant
 }
 
-// releaseRounds returns the messages of the leading rounds that need no further check. It waits for a check that is
-// likely to end before the next publication, and if isLast for every check, up to closeTimeout.
-func (c *Client) releaseRounds(ctx context.Context, isLast bool) (messages []*Message) {
+// observeRead can run beside Receive.
+func (c *Client) observeRead(startedAt time.Time) {
+	duration, start := int64(time.Since(startedAt)), int64(startedAt.Sub(c.createdAt))
+	c.minReadDuration.Store(min(cmp.Or(c.minReadDuration.Load(), duration), duration))
+	c.latestReadStart.Store(max(c.latestReadStart.Load(), start))
+}
+
+func (c *Client) getSlowCheckDuration() time.Duration {
+	return time.Duration(c.minReadDuration.Load()) + slowCheckDelay
+}
+
+// advanceChecks takes the results, and starts the next checks. It waits for a check that is likely to end before the
+// next publication, and if isLast for every check, up to closeTimeout.
+func (c *Client) advanceChecks(ctx context.Context, isLast bool) {
+	c.finishChecks(isLast)
+	c.splitSlowChecks()
+	c.startChecks(ctx)
 	timeout := c.options.PublishingInterval / 2
 	if isLast {
-		timeout, c.checkFailedAt = closeTimeout, time.Time{}
+		timeout = closeTimeout
 	}
-	for deadline := time.Now().Add(timeout); ; {
-		hasFailed := c.valueCheck.isDone() && !c.finishValueCheck(isLast)
-		for len(c.rounds) > 0 && len(c.rounds[0].unchecked) == 0 {
-			messages, c.rounds = append(messages, c.rounds[0].messages...), c.rounds[1:]
+	expiry, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+	defer cancel()
+	for _, check := range c.checks {
+		isDue := check.group == commonGroup && (time.Since(check.startedAt)-c.commonCheckDuration).Abs() < timeout
+		if isDue || isLast && check.group != noGroup {
+			select {
+			case <-check.done:
+			case <-expiry.Done():
+			}
 		}
-		if len(c.rounds) == 0 || hasFailed {
-			return messages
+	}
+	c.finishChecks(isLast)
+}
+
+// startChecks starts a check of each group that has room for one, and a change that none covers. They outlive ctx.
+func (c *Client) startChecks(ctx context.Context) {
+	room, itemsByGroup := [lastGroup + 1]int{commonGroup: maxCommonCheckCount - 1}, map[int][]*Item{}
+	for _, check := range c.checks {
+		if check.group != noGroup {
+			room[check.group]--
 		}
-		if c.valueCheck == nil {
-			c.startValueCheck(ctx)
-		} else if !isLast {
-			return messages
+	}
+	for item, changes := range c.unchecked {
+		if room[item.checkGroup] >= 0 && changes[len(changes)-1].ordinal > item.requestedOrdinal {
+			itemsByGroup[item.checkGroup] = append(itemsByGroup[item.checkGroup], item)
 		}
-		if c.isCheckSlow && !isLast {
-			return messages
+	}
+	for group, items := range itemsByGroup {
+		slices.SortFunc(items, func(a, b *Item) int { return a.priority - b.priority })
+		check := &valueCheck{
+			poll:  &poll{metadataRead: metadataRead{items: items, units: make([]nodeUnit, len(items))}},
+			group: group, lastOrdinal: c.lastOrdinal, startedAt: time.Now(),
 		}
-		select {
-		case <-c.valueCheck.done:
-		case <-time.After(time.Until(deadline)):
-			return messages
+		caches := map[*typeCache]bool{}
+		for index, item := range items {
+			item.requestedOrdinal = c.lastOrdinal
+			for _, change := range c.unchecked[item] {
+				if change.hasCheckedUnit() {
+					check.units[index].property = change.unitProperty
+				}
+				if change.hasStructure() {
+					caches[change.types] = true
+				}
+			}
+		}
+		c.checks = append(c.checks, check)
+		check.start(context.WithoutCancel(ctx), func(ctx context.Context, p *poll) (err error) {
+			check.unitErr = c.readUnitProperties(ctx, p.units)
+			p.confirmedTypes, err = c.confirmTypes(ctx, slices.Collect(maps.Keys(caches)))
+			return err
+		})
+	}
+}
+
+// splitSlowChecks halves a slow check, because a response does not say which node delays it. That needs the answer to a
+// later Read, since further requests would only add to the delay of a server that is slow as a whole.
+func (c *Client) splitSlowChecks() {
+	for _, check := range c.checks {
+		isOvertaken := time.Duration(c.latestReadStart.Load()) > check.startedAt.Sub(c.createdAt)+slowCheckDelay/2
+		if !isOvertaken || time.Since(check.startedAt) < c.getSlowCheckDuration() || check.group == noGroup ||
+			check.group == lastGroup || check.group != commonGroup && len(check.items) == 1 {
+			continue
+		}
+		items := slices.DeleteFunc(slices.Clone(check.items), func(item *Item) bool {
+			return item.checkGroup != check.group // An earlier check has moved it.
+		})
+		check.group = noGroup
+		for half := range slices.Chunk(items, max((len(items)+1)/2, 1)) {
+			c.isolateItems(half)
 		}
 	}
 }
 
-// startValueCheck reads the units and definitions of all unchecked changes. It outlives ctx.
-func (c *Client) startValueCheck(ctx context.Context) {
-	units, caches := map[*Item]nodeUnit{}, map[*typeCache]bool{}
-	for _, r := range c.rounds {
-		for _, change := range r.unchecked {
-			if change.hasCheckedUnit() {
-				units[change.Item] = nodeUnit{property: change.unitProperty}
-			}
-			if change.hasStructure() {
-				caches[change.types] = true
-			}
-		}
+// isolateItems moves items to a group that is unused, or else to lastGroup.
+func (c *Client) isolateItems(items []*Item) {
+	isUsed := [lastGroup + 1]bool{commonGroup: true}
+	for _, item := range c.session.Items {
+		isUsed[item.checkGroup] = isUsed[item.checkGroup] || !slices.Contains(items, item)
 	}
-	p := &poll{metadataRead: metadataRead{items: slices.Collect(maps.Keys(units))}}
-	p.units = mapSlice(p.items, func(item *Item) nodeUnit { return units[item] })
-	c.valueCheck, c.checkedRoundCount = p, len(c.rounds)
-	p.start(context.WithoutCancel(ctx), func(ctx context.Context, p *poll) (err error) {
-		if err := c.readUnitProperties(ctx, p.units); err != nil {
-			return err
+	isUsed[lastGroup] = false
+	group := slices.Index(isUsed[:], false)
+	for _, item := range items {
+		item.checkGroup, item.requestedOrdinal = group, 0
+	}
+}
+
+// finishChecks applies the checks that have ended. Once an item's have failed for Options.Timeout on a working
+// connection, the metadata of its changes is unknown.
+func (c *Client) finishChecks(isLast bool) {
+	c.checks = slices.DeleteFunc(c.checks, func(check *valueCheck) bool {
+		if !check.isDone() {
+			return false
 		}
-		for _, unit := range p.units {
-			if isBusy(unit.Status) {
-				return unit.Status
+		if check.cancel(); check.group == commonGroup {
+			c.commonCheckDuration = check.duration
+		}
+		for index, item := range check.items {
+			unit := check.units[index]
+			hasFailed := unit.property != nil && (check.unitErr != nil || isBusy(unit.Status)) ||
+				check.err != nil && slices.ContainsFunc(c.unchecked[item], (*Change).hasStructure)
+			switch {
+			case !hasFailed:
+				if check.duration < c.getSlowCheckDuration() {
+					item.checkGroup = commonGroup
+				}
+			case check.group == noGroup:
+				continue
+			case isLast || item.checkFailedAt.IsZero() || time.Since(item.checkFailedAt) < c.options.Timeout:
+				item.requestedOrdinal, item.checkFailedAt = 0, cmp.Or(item.checkFailedAt, time.Now())
+				continue
 			}
+			item.checkFailedAt = time.Time{}
+			c.applyCheck(check, item, unit.Unit)
 		}
-		p.confirmedTypes, err = c.confirmTypes(ctx, slices.Collect(maps.Keys(caches)))
-		return err
+		return true
 	})
 }
 
-// finishValueCheck returns false if the check has to be repeated. Once checks have failed for Options.Timeout on a
-// working connection, the metadata of their changes is unknown, so that the other changes of their rounds can pass.
-func (c *Client) finishValueCheck(isLast bool) (isFinished bool) {
-	p := c.valueCheck
-	stopPoll(&c.valueCheck)
-	c.isCheckSlow = p.duration > c.options.PublishingInterval/2
-	if p.err != nil && c.checkFailedAt.IsZero() {
-		c.checkFailedAt = time.Now()
-	}
-	if p.err != nil && (isLast || time.Since(c.checkFailedAt) < c.options.Timeout) {
-		return false
-	}
-	c.checkFailedAt = time.Time{}
-	units := map[*Item]Unit{}
-	for index, item := range p.items {
-		units[item] = p.units[index].Unit
-	}
-	// The walk is backward, because a value that precedes an announcement is expected to have other metadata.
-	announced := map[*Item]ua.StatusCode{}
-	for roundIndex, r := range slices.Backward(c.rounds) {
-		for _, change := range slices.Backward(r.unchecked) {
-			item := change.Item
-			if roundIndex < c.checkedRoundCount && announced[item]&semanticsChangedBit == 0 {
-				change.confirmUnit(units[item])
+// applyCheck walks backward, because a value that precedes an announcement is expected to have other metadata.
+func (c *Client) applyCheck(check *valueCheck, item *Item, unit Unit) {
+	var announcedBits ua.StatusCode
+	for _, change := range slices.Backward(c.unchecked[item]) {
+		if change.ordinal <= check.lastOrdinal {
+			if announcedBits&semanticsChangedBit == 0 {
+				change.confirmUnit(unit)
 			}
-			if roundIndex < c.checkedRoundCount && announced[item]&structureChangedBit == 0 {
-				change.confirmTypes(p.confirmedTypes[change.types])
+			if announcedBits&structureChangedBit == 0 {
+				change.confirmTypes(check.confirmedTypes[change.types])
 			}
-			announced[item] |= change.announcedBits
+			change.isUnchecked = false
 		}
-		if roundIndex < c.checkedRoundCount {
-			r.unchecked = nil
-		}
+		announcedBits |= change.announcedBits
 	}
-	return true
+	c.unchecked[item] = slices.DeleteFunc(c.unchecked[item], func(change *Change) bool { return !change.isUnchecked })
+	if len(c.unchecked[item]) == 0 {
+		delete(c.unchecked, item)
+	}
 }
 
 // confirmUnit makes the unit of change unknown if the server has stated another after it. So is that of the item's next
@@ -185,10 +256,14 @@ func (change *Change) confirmTypes(confirmed *typeCache) {
 	change.types = confirmed
 }
 
-// dropRounds counts a loss if a change was waiting.
-func (c *Client) dropRounds() {
-	if stopPoll(&c.valueCheck); len(c.rounds) > 0 {
-		c.lossCount++
+// stopChecks ends a connection. The next one repeats them.
+func (c *Client) stopChecks() {
+	for _, check := range c.checks {
+		stopPoll(&check.poll)
 	}
-	c.rounds = nil
+	for item := range c.unchecked {
+		item.requestedOrdinal, item.checkFailedAt = 0, time.Time{}
+	}
+	c.checks, c.commonCheckDuration = nil, 0
+	c.minReadDuration.Store(0)
 }

@@ -4,6 +4,7 @@ package source
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -139,16 +140,31 @@ func TestMonitoredValueWithAnUnannouncedUnitIsAFault(t *testing.T) {
 }
 
 func TestUnitThatTimesOutMakesOnlyItsOwnValuesFaults(t *testing.T) {
-	options, runCommand := startFaultyOPCUAServer(t, `{"name": "a", "value": 1, "unit": "kilowatt"}`,
-		`{"name": "b", "value": 1}`)
-	options.Settings.Timeout = 2 * time.Second
-	r, _ := startSource(t, options, ",unit\na,1,1,low,kW\nb,1,1,low")
+	const tagCount = 8
+	commands, channels := []string{`{"name": "a", "value": 1, "unit": "kilowatt"}`}, ",unit\na,1,1,low,kW"
+	for index := range tagCount {
+		commands = append(commands, fmt.Sprintf(`{"name": "b%d", "value": 1, "unit": "kilowatt"}`, index))
+		channels += fmt.Sprintf("\nb%d,1,1,low,kW", index)
+	}
+	options, runCommand := startFaultyOPCUAServer(t, commands...)
+	r, _ := startSource(t, options, channels)
 	r.waitForValue(t, "a", "1")
-	runCommand(`[{"name": "a", "value": 1000, "unit": "watt", "isUnannounced": true, "unitReadDelayMs": 600000},` +
-		`{"name": "b", "value": 2}]`)
+	commands = []string{
+		`{"name": "a", "value": 1000, "unit": "watt", "isUnannounced": true, "unitReadDelayMs": 600000}`,
+	}
+	for index := range tagCount {
+		commands = append(commands, fmt.Sprintf(`{"name": "b%d", "value": 2}`, index))
+	}
+	runCommand("[" + strings.Join(commands, ",") + "]")
+	for index := range tagCount {
+		r.waitForValue(t, fmt.Sprint("b", index), "2")
+	}
+	expect.Equal(t, "whether the others have waited for the timeout", r.hasSample("a", "sensor_fault"), false)
 	r.waitForValue(t, "a", "sensor_fault")
-	r.waitForValue(t, "b", "2")
 	runCommand(`{"name": "a", "value": 2, "unit": "kilowatt", "isUnannounced": true, "unitReadDelayMs": 0}`)
 	r.waitForValue(t, "a", "2")
 	expect.Equal(t, "whether a value in W is good", r.hasSample("a", "1000"), false)
+	for index := range tagCount {
+		expect.Equal(t, "whether another tag has a fault", r.hasSample(fmt.Sprint("b", index), "sensor_fault"), false)
+	}
 }

@@ -157,7 +157,10 @@ func (s *subscriptionState) handlePublish(
 	if sendTime.IsZero() {
 		return errors.New("the server sent a response without a timestamp")
 	}
-	sendMs := sendTime.UnixMilli() + s.clock.updateOffset(sentMs, sendTime.UnixMilli(), arrivedMs)
+	sendMs := s.clock.convertTime(sendTime, arrivedMs)
+	if !message.IsDeferred || !s.clock.isMeasured { // An old exchange would undo a later step of the clock.
+		sendMs = sendTime.UnixMilli() + s.clock.updateOffset(sentMs, sendTime.UnixMilli(), arrivedMs)
+	}
 	publishMs := min(s.clock.convertTime(cmp.Or(message.PublishTime, sendTime), sendMs), sendMs)
 	newest := make(map[uint32]*ua.DataValue, len(notifications))
 	for _, notification := range notifications {

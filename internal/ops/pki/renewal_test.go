@@ -51,6 +51,8 @@ func TestRenewalKeepsOneKeyUntilItsCertificateArrives(t *testing.T) {
 	expect.NoError(t, os.WriteFile(path, replacement, 0o600))
 	expect.Equal(t, "the serial after an installation", expect.Must(pki.Load(path)).Serial,
 		expect.Must(pki.Parse(replacement)).Serial)
+	expect.Equal(t, "FollowsRenewal", expect.Must(pki.Load(path)).FollowsRenewal, true)
+	expect.Equal(t, "FollowsRenewal without a certificate", expect.Must(pki.Load(copyPath)).FollowsRenewal, false)
 }
 
 func TestOnlyThePresentCredentialGetsACertificate(t *testing.T) {

@@ -16,6 +16,5 @@ acknowledged before. The session's file has the last known units and definitions
 `TestUnitThatTimesOutMakesOnlyItsOwnValuesFaults`, `TestValueThatWasQueuedBeforeAnUnseenChangeOf*`,
 `TestHistoryEqualsTheLogOfAServerWhoseUnitsAreSlowToRead`.
 
-**Cost:** One Read of the definitions per round with a changed structure. All values are one to two such Reads older, so a server that needs over
-about 0.7 s for one makes `high` stale at times, by calculation. A server that dies during a check loses that round, which is counted. The load on a real
-controller is not measured.
+**Cost:** One Read of the definitions per round with a changed structure. Values are one such Read older, so a round trip of about 0.7 s to the server can make `high` stale. A server that dies
+during a check loses the unconfirmed values, which is counted. The load on a real controller is not measured.
