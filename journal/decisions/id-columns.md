@@ -18,10 +18,10 @@
 The evidence is per channel, because a long table's `id` can number its tags or its scans. A fraction, a negative number or a column `Iq` shows a
 converter's current.
 
-A later header restarts the count, since exports are concatenated. An MQTT message does not: rows that are numbered per message equal one row per
-machine, and its dead letters lose nothing.
+A later header or message restarts the count, since exports are concatenated and batches numbered from 1. At first a message did not, which
+[refused such batches](../bugs/sources/fixes-row-numbers-per-message-are-refused.md). Ids that are no numbers, or share one time, still recur.
 
 ## Upgraded devices
 
-A refusal there would stop readings that are right, so a recurring id is not enough: two ids must share two times. Only a counter that wraps once per
-timestamp does that too. Its records are skipped, and the input goes on.
+A refusal there would stop readings that are right, so a recurring id is not enough: two consecutive times must begin with the same two ids. Only a counter that wraps
+exactly with each timestamp does that too. Its records are skipped, and the input goes on. Any two shared times were too weak: a counter of 256 at 2 Hz has them.

@@ -58,7 +58,7 @@ and two machines in the expected failure, and a code that goes from 0 to 7 is a 
 ## A table's id column
 
 [A look-ahead](../decisions/id-columns.md) finds machines by an id that recurs, or by a single time. Two inputs remain, which equal an export or a
-live feed with row numbers: machines that have one row each, at different times, and the first rows of a live input's other machines, which are stored before an id recurs.
+live feed with row numbers: numbered machines that have one row per table, at different times, and the first rows of a live input's other machines, which are stored before an id recurs.
 Refusing them [refused each export with a row number](../bugs/sources/sources-row-id-column-refuses-file.md). The error at the
 first repeat names both ids.
 

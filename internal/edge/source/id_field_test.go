@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -72,7 +74,7 @@ func TestUpgradedDeviceSkipsAMachineWhoseIDSharesTwoTimesWithAnother(t *testing.
 
 func TestUpgradedDeviceKeepsTheReadingsOfACounterThatWraps(t *testing.T) {
 	expect.Equal(t, "the speeds", readOnUpgradedDevice(t,
-		[3]int{0, 1, 1}, [3]int{0, 2, 2}, [3]int{1, 3, 3}, [3]int{1, 1, 4}, [3]int{2, 2, 5}, [3]int{2, 3, 6}),
+		[3]int{0, 1, 1}, [3]int{0, 2, 2}, [3]int{1, 3, 3}, [3]int{1, 4, 4}, [3]int{2, 1, 5}, [3]int{2, 2, 6}),
 		[]string{"1 2 3 4 5 6", "1 2 3 4 5 6"})
 }
 
@@ -86,4 +88,22 @@ func TestLongExportWithRowNumbersIsRead(t *testing.T) {
 	r, _, err := readInput(t, text.String())
 	expect.Equal(t, "the error", err, io.EOF)
 	expect.Equal(t, "the number of samples", len(r.getSamples("speed")), rowCount)
+}
+
+func TestRowsOfOneTimeWaitForTheNextTimeOrAreSkippedAtAStop(t *testing.T) {
+	for nextRow, expected := range map[string]int{"3,1799323210,3\n": 3, "": 1} {
+		synctest.Test(t, func(t *testing.T) {
+			reader, writer := io.Pipe()
+			input := NewInput(reader)
+			r, stop := startSource(t, Options{Input: input}, inputChannels)
+			fmt.Fprint(writer, "id,time,speed\n1,1799323200,1\n2,1799323200,2\n")
+			time.Sleep(2 * ambiguityTimeout)
+			fmt.Fprint(writer, nextRow)
+			time.Sleep(time.Second)
+			stop()
+			expect.NoError(t, writer.Close())
+			expect.Equal(t, "the number of samples", len(r.getSamples("speed")), expected)
+			expect.Equal(t, "whether a row was skipped", input.GetSkippedCount() > 0, nextRow == "")
+		})
+	}
 }

@@ -93,7 +93,7 @@ func (a *inputAdapter) runSession(ctx context.Context, writer *rowWriter) error 
 		switch {
 		case input.stream.IsLookingAhead():
 			timeout = time.After(lookAheadTimeout - idleTime)
-		case input.stream.GetAmbiguity() != nil || input.stream.HasOpenRow():
+		case input.stream.GetAmbiguity() != nil && !input.stream.WaitsForNextTime() || input.stream.HasOpenRow():
 			timeout = time.After(ambiguityTimeout - idleTime)
 		default:
 			idleTime = 0
@@ -105,7 +105,7 @@ func (a *inputAdapter) runSession(ctx context.Context, writer *rowWriter) error 
 		select {
 		case <-done:
 			if !isClosed(input.stop) {
-				return input.stream.EndLookAhead()
+				return input.stream.Interrupt()
 			}
 		case <-timeout:
 			if input.stream.IsLookingAhead() {
@@ -126,7 +126,7 @@ func (a *inputAdapter) runSession(ctx context.Context, writer *rowWriter) error 
 			idleTime += time.Since(waitStart)
 			if errors.Is(line.err, errInputStopped) {
 				input.hasDividedLine = errors.Is(line.err, errLineDivided)
-				return input.stream.EndLookAhead()
+				return input.stream.Interrupt()
 			}
 			if !isOpen || line.err != nil {
 				return cmp.Or(line.err, input.stream.Finish(), io.EOF)

@@ -123,12 +123,20 @@ func (d *Decoder) checkErrorColumn(r *rawRecord, b binding, index int) (isFault 
 		// A column with a fraction holds a measurement, such as a controller's error.
 		code, isNumber := parseFaultCode(text)
 		r.header.hasFraction[index] = r.header.hasFraction[index] || isNumber && code != math.Trunc(code)
-		isSet = isFaultSet(text) && (!isNumber || !r.header.hasFraction[index])
+		isSet = isFaultSet(text) && (!isNumber || !r.header.hasFraction[index] && !mayBeDeviation(f.name, text))
 	}
 	if isSet {
 		return false, newPossibleFaultError(text, advisedRole)
 	}
 	return false, nil
+}
+
+// mayBeDeviation reports whether the number text, under a name such as "yaw_err", is more likely a measurement than an
+// error code of that channel.
+func mayBeDeviation(name, text string) bool {
+	subject, suffix := splitErrorSuffix(name)
+	return subject != "" && (strings.EqualFold(suffix, "error") ||
+		strings.EqualFold(suffix, "err") && strings.ContainsAny(text, ".,-"))
 }
 
 func (d *Decoder) refusesPossibleFaults() bool {

@@ -22,23 +22,25 @@ var errUndecidedID = &table.AmbiguityError{
 }
 
 // idTracker decides whether an unread field called id names a machine or counts rows. A row number never recurs with
-// another time. On a device with Options.IgnoresPossibleRoles it may wrap, so two ids have to share two times.
+// another time. On a device with Options.IgnoresPossibleRoles it may wrap, so two consecutive times have to begin
+// with the same two ids.
 type idTracker struct {
 	histories map[int]*idHistory
 	idCount   int
 	// isIdentity and isRowNumber are final. assumesRowNumbers ends the look-ahead.
 	isIdentity, isRowNumber, assumesRowNumbers bool
-	// hasSeveralIDs means that a channel has had two, and hasSeveralTimes that a row has lacked firstTime.
-	hasSeveralIDs, hasSeveralTimes bool
-	firstTime                      string
+	// hasSeveralTimes means that a row has lacked firstTime.
+	hasSeveralTimes bool
+	firstTime       string
 }
 
 // idHistory holds the ids of the records in which one channel is the first with a value.
 type idHistory struct {
 	firstID, secondID string
 	timeByID          map[string]string
-	// lastTime is that of the last record, and lastEarlierTime that of the previous one with its id, or empty.
-	lastTime, lastEarlierTime string
+	// lastTime is that of the last record. leadingIDs holds its first two ids, and previousIDs those of the time before.
+	lastTime                string
+	leadingIDs, previousIDs []string
 }
 
 // findIDColumn returns the column that an idTracker observes, or -1. Beside Iq, Id is a converter's current.
@@ -136,12 +138,17 @@ func (t *idTracker) addID(channel int, id, timeText string, needsSharedTimes boo
 		h = &idHistory{firstID: id, timeByID: map[string]string{}}
 		t.histories[channel] = h
 	} else if h.secondID == "" && id != h.firstID {
-		h.secondID, t.hasSeveralIDs = id, true
+		h.secondID = id
 	}
 	earlierTime, isKnown := h.timeByID[id]
 	isRepeat := isKnown && (timeText != earlierTime || timeText == "")
-	sharesTimes := timeText != "" && timeText == h.lastTime && earlierTime == h.lastEarlierTime
-	h.timeByID[id], h.lastTime, h.lastEarlierTime = timeText, timeText, earlierTime
+	if h.timeByID[id] = timeText; timeText != h.lastTime {
+		h.lastTime, h.leadingIDs, h.previousIDs = timeText, nil, h.leadingIDs
+	}
+	if len(h.leadingIDs) < 2 && !slices.Contains(h.leadingIDs, id) {
+		h.leadingIDs = append(h.leadingIDs, id)
+	}
+	sharesTimes := len(h.leadingIDs) == 2 && slices.Equal(h.leadingIDs, h.previousIDs)
 	t.hasSeveralTimes = t.hasSeveralTimes || timeText != t.firstTime || timeText == ""
 	if !isKnown {
 		t.idCount++
@@ -158,11 +165,14 @@ func (t *idTracker) isUndecided() bool {
 	return !t.isRowNumber && (!t.assumesRowNumbers || !t.hasSeveralTimes)
 }
 
-// restartNumbering follows a file's later header, below which row numbers can begin again.
+// restartNumbering follows each header, below which row numbers can begin again. Ids that share one time, or are no
+// numbers, are more likely those of one scan's machines.
 func (t *idTracker) restartNumbering() {
-	if t.hasSeveralIDs && t.hasSeveralTimes {
-		clear(t.histories)
-		t.idCount, t.hasSeveralIDs = 0, false
+	for channel, h := range t.histories {
+		if h.secondID != "" && (h.previousIDs != nil || h.lastTime == "") && isNumeric(h.firstID) {
+			t.idCount -= len(h.timeByID)
+			delete(t.histories, channel)
+		}
 	}
 }
 

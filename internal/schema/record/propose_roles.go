@@ -248,7 +248,8 @@ func (p *proposer) mayBeErrorCode(n *jsonNode) bool {
 	if isNumber && code != math.Trunc(code) && !math.IsNaN(code) && len(p.hasFraction) < maxCachedNameCount {
 		p.hasFraction[strings.Clone(n.path)] = true
 	}
-	return n.kind != nullValue && isFaultSet(n.text) && (!isNumber || !p.hasFraction[n.path])
+	return n.kind != nullValue && isFaultSet(n.text) &&
+		(!isNumber || !p.hasFraction[n.path] && !mayBeDeviation(n.key, n.text))
 }
 
 // isChannel reports whether a channel reads the field called key beside n.

@@ -107,7 +107,7 @@ func (d *Decoder) applyQualifiers(r *rawRecord, b binding, indexes []int, readin
 		case validFlag, invalidFlag:
 			var isFlag bool
 			if isInvalid, isFlag = parseFlag(role, text); !isFlag && r.header != nil && r.header.roles[index] == "" &&
-				d.refusesPossibleFaults() {
+				d.refusesPossibleFaults() && !d.isTimeName(r.fields[index].name) && !resemblesTime(text) {
 				advisedRoles := map[qualifier]table.Role{validFlag: table.RoleQuality, invalidFlag: table.RoleFault}
 				return Reading{}, r.newError(index, newPossibleFaultError(text, advisedRoles[role]))
 			}

@@ -231,6 +231,22 @@ func (s *Stream) EndLookAhead() error {
 	return s.emitHeld()
 }
 
+// WaitsForNextTime reports whether the held records share their time with the first. Only a row with another time can
+// decide their ids, however long that takes.
+func (s *Stream) WaitsForNextTime() bool { return errors.Is(s.heldErr, errUndecidedID) }
+
+// Interrupt is EndLookAhead before a stop or a reload. It skips the records of WaitsForNextTime.
+func (s *Stream) Interrupt() error {
+	err := s.EndLookAhead()
+	for err == nil && s.WaitsForNextTime() {
+		if err = s.emit(Record{Line: s.held[0].line, Err: s.heldErr}); err == nil {
+			s.held = s.held[1:]
+			err = s.emitHeld()
+		}
+	}
+	return err
+}
+
 // flushHeld emits the held records, or returns why they are undecided.
 func (s *Stream) flushHeld() error {
 	if err := s.EndLookAhead(); err != nil {
@@ -297,9 +313,7 @@ func (s *Stream) pushRow(row table.Row, last inputLine) error {
 	case row.Kind == table.TitleRow:
 		return s.pushTitle(line)
 	case row.Kind == table.HeaderRow:
-		if !s.isMessage {
-			s.decoder.ids.restartNumbering()
-		}
+		s.decoder.ids.restartNumbering()
 		if err := s.startHeader(); err != nil {
 			return s.newError(row.Line, err)
 		}

@@ -14,5 +14,5 @@ a flag's sense.
 
 **Test:** `testdata/flags.txt` of `record`.
 
-**Cost:** On a new device, an unread whole number such as `yaw_error` beside the channel `yaw` needs `mapping.ignore`. An upgraded device gets the spellings and
+**Cost:** On a new device, an unread whole number such as `yaw_err` beside the channel `yaw` needs `mapping.ignore`. An upgraded device gets the spellings and
 the roles, and none of the refusals.
