@@ -38,7 +38,7 @@ type idTracker struct {
 type idHistory struct {
 	firstID, secondID string
 	timeByID          map[string]string
-	// lastTime is that of the last record. leadingIDs holds its first two ids, and previousIDs those of the time before.
+	// leadingIDs holds the first two ids at lastTime, and previousIDs those of the time before.
 	lastTime                string
 	leadingIDs, previousIDs []string
 }
