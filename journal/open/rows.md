@@ -33,7 +33,16 @@ channel list, and neither explains this one. Nor did it recur in 80 simulated mi
 200 ms, or in five more runs of that checker. The checker does take a restarted device's first row for such a one if the device has stamped it,
 because it expects that row up to 64 ms earlier than history has it.
 
-Fresh seeds still fail in about one of 300 runs: on the last code, one of the 369 runs of 100 seeds did.
+A `high` result waits until a slower input without an interval is stale, if that input was in every scan and then rests
+(`TestInputThatRestsAfterEveryScanMakesNoHighResultStale`). A rest and a stall give the device the same samples. Ending the wait within the
+result's own limit passed that test, and was not kept. With a stall of 4 s it turned 30 of 80 right results into wrong held ones, which were only disputed later, and it
+failed `TestFalseResultDoesNotEndTheWaitOfEarlierOnes`. Both need a held result at once and a second, good one in history, which is untried.
+
+| Fresh failure | What is known |
+| --- | --- |
+| Seed 14200024 of the clean stops: a device's last row never becomes live | The device crashes before it has learned of a restore, and writes for 0.4 s more. Those rows lie within the crash's margin below the as-of floor, so P4 keeps them from being live. The values are stale. The checker allows that only for rows that were refused. |
+| `audit -seed 6` and `72`, with 16 lossy devices: silent devices have no alarm | The check excuses the time after a `link` alarm by the final journal. In seed 6 all twins were wiped later, which erased that evidence. Seed 72 is not traced. |
+| A black-box checker: rows that their device has stamped seem to be skipped | In the one run that was traced, a wipe and a recovery had taken them from the final history, so that checker had guessed their times, 1 ms too late. |
 
 The gap code anchors the unknown end of an unclosed run at timestamps, and most of its cases follow from that.
 Anchoring it at positions is untried. To look for more, sweep `-run TestDense -seeds N -first-seed M` first: it finds several times as

@@ -75,6 +75,8 @@ type channelRows struct {
 	// nextRunMs is the first known time of the runs after run, and nextLaneMs that of the lane in them. Either can be
 	// 0.
 	nextRunMs, nextLaneMs int64
+	// leastLaterMs is the least known time of all runs after run, or 0.
+	leastLaterMs int64
 	// previousRunMs is the last known time of the last run before run that has one, or 0.
 	previousRunMs int64
 	// latestMs limits the timestamps of run that were not future when the next was listed. It is 0 for the tip.
@@ -120,6 +122,11 @@ func (l *Ledger) appendTimes(
 	for next := id.run + 1; next < len(l.runs) && c.nextLaneMs == 0; next++ {
 		c.nextRunMs = cmp.Or(c.nextRunMs, l.runs[next].getOldestMs())
 		c.nextLaneMs = l.runs[next].lanes[id.priority].oldestMs
+	}
+	for next := id.run + 1; next < len(l.runs) && hasUnknownEnd && !r.isKept; next++ {
+		if oldestMs := l.runs[next].getOldestMs(); oldestMs != 0 {
+			c.leastLaterMs = min(cmp.Or(c.leastLaterMs, oldestMs), oldestMs)
+		}
 	}
 	for previous := id.run - 1; previous >= 0 && c.previousRunMs == 0; previous-- {
 		c.previousRunMs = l.runs[previous].newestMs
@@ -444,6 +451,12 @@ func (c *channelRows) appendEndTimes(dst, known []history.MissingTimes) []histor
 		later := times
 		later.FirstMs, later.IsLabel = c.lane.refusedMs+1, false
 		dst = history.AppendUnlessEmpty(dst, later)
+	}
+	if c.hasRoughLosses && times.IsBetweenSamples && min(lastMs, c.leastLaterMs) > 0 && c.leastLaterMs <= times.LastMs {
+		// A later run has stepped back. Its samples make times void, and can have hidden those of the replaced disk.
+		dst = append(dst, history.MissingTimes{
+			FirstMs: times.FirstMs, LastMs: times.LastMs, IsLost: true, IsUncertain: true, HasAcceptedSamples: true,
+		})
 	}
 	if c.nextLaneMs <= times.FirstMs {
 		stepped := c.getTimesBeforeNextRun()
