@@ -22,6 +22,13 @@ func TestDamagedRowAtAChangeOfTheChannelListIsInALostGap(t *testing.T) {
 	expect.NoError(t, err)
 }
 
+// The first row of a start is damaged, and its estimated time lies between two regular samples of an earlier start.
+func TestDamagedFirstRowWithAnEstimatedTimeIsInALostGap(t *testing.T) {
+	t.Parallel()
+	_, err := runStressed(t.Context(), newAlarmOptions(47, addOperators))
+	expect.NoError(t, err)
+}
+
 func addOperators(options *Options) {
 	addDeviceActions(options)
 	options.HasOperators = true

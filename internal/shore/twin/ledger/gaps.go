@@ -267,7 +267,9 @@ func (c *channelRows) appendExtentTimes(
 // limitAcceptedTimes returns the times of extent between the samples around c.
 func (c *channelRows) limitAcceptedTimes(extent *protocol.Extent) history.MissingTimes {
 	minMs, maxMs, limit := extent.MinMs, extent.MaxMs, c.limit
-	isRough := extent.IsUncertain || extent.IsEstimated && extent.IsLost
+	// A short estimated loss is as exact as the samples of its run, among whichever others it lies.
+	isShort := c.hasRoughLosses && maxMs-minMs <= protocol.MaxExtentDistanceMs
+	isRough := extent.IsUncertain || extent.IsEstimated && extent.IsLost && !isShort
 	if c.run.hasEstimatedTimes && !extent.IsEstimated && !extent.IsUncertain {
 		// Another copy of the disk has lost the measurement of the clock, and estimated times limit no measured ones.
 		limit, isRough = unlimited, true
