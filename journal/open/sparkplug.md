@@ -8,4 +8,5 @@
 | A sample that was live at a widened bound is not sent again when history tightens it. | It is no wrong answer: the host's value is within the `Bound` that came with it. History has the tighter one. |
 | Of several samples with one timestamp, those at the limit of a missed range are not backfilled. | Only the first is ever live, and the subscription does not tell of the others. The host has one sample with that timestamp, as it would without an outage, and history has all. |
 | The TCK, Tahu and Ignition were never run. | Not attempted. This is a gap in testing, and no known fault. |
-| A restart of the publisher forgets its [search for the late change](../bugs/sparkplug/device-sparkplug-misses-late-change.md) behind a dispute. | The host has the disputed samples as bad, and history has the change. Keeping the search in the state file was not attempted. |
+
+One of three fault runs of an independent, model-made test lacked backfill. It left no script, and its cause is unknown. [Several causes](../bugs/sparkplug) of that symptom have been fixed since.

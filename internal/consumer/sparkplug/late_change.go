@@ -42,6 +42,25 @@ func (c *coverage) awaitLateChange(sinceMs, markMs int64) {
 	})
 }
 
+// listDisputes returns streamState.Disputes.
+func (c *coverage) listDisputes() (disputes [][3]int64) {
+	for _, l := range c.lateChanges {
+		disputes = append(disputes, [3]int64{l.fromMs, l.toMs + 1, l.expiresAt.UnixMilli()})
+	}
+	return disputes
+}
+
+// resumeLateChanges continues the searches of an earlier process. The host gets their disputed samples once more.
+func (c *coverage) resumeLateChanges(disputes [][3]int64) {
+	for _, dispute := range disputes {
+		if c.awaitLateChange(dispute[0], dispute[1]); len(c.lateChanges) > 0 {
+			l := &c.lateChanges[len(c.lateChanges)-1]
+			l.expiresAt = time.UnixMilli(dispute[2])
+			c.addDispute(l.fromMs, l.toMs)
+		}
+	}
+}
+
 func (l *lateChange) contains(timeMs int64) bool { return l.fromMs <= timeMs && timeMs <= l.toMs }
 
 // matchLateChanges takes a sample that the host has got from history.

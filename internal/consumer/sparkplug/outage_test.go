@@ -8,8 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/api/apitest"
+	"twinsync.example/twinsync/internal/shore/twin"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -221,6 +223,42 @@ func TestRetainedStateDoesNotConfirmDelivery(t *testing.T) {
 			f.expectHistoricalCodes(f.originMs, test.expectedFirst, 19)
 		})
 	}
+}
+
+func TestSearchForALateChangeContinuesAfterARestart(t *testing.T) {
+	f := startFixture(t, false)
+	f.publisher.options = &Options{StateDirectory: t.TempDir(), Patterns: []string{"*/*/*"}}
+	device, originMs := f.cluster.AddDevice(apitest.Site, "wtg1", codeChannel), f.cluster.NowMs()
+	f.cluster.Advance(time.Second)
+	commitCodes(f.cluster, device, originMs, 0, 0)
+	f.waitForTag("wtg1/code", "0 ±0 192")
+	for index, code := range []schema.QualifiedValue{
+		{Quality: schema.Held}, {Quality: schema.DisputeMark, Value: 250}, {Quality: schema.Good, Value: 4},
+	} {
+		row := device.EncodeRow(originMs+200+100*int64(index), apitest.Readings{"code": code})
+		f.cluster.Commit(apitest.Site, twin.Input{Messages: row})
+	}
+	f.waitForTag("wtg1/code", "4 ±0 192")
+	f.publisher.updateNode(func() { // The host has had everything so far.
+		c := f.publisher.node.devices[0].findCoverage("code")
+		c.missed = nil
+		c.startAfter(c.seenMs)
+	})
+	expect.NoError(t, f.publisher.saveState())
+	restarted := startPublisherFixture(t, f.cluster, false, func(p *sitePublisher) {
+		p.options = f.publisher.options
+		expect.NoError(t, p.loadState())
+	})
+	restarted.startBackfiller(t)
+	restarted.waitUntil("the disputed sample", func() bool { return len(restarted.historical) > 0 })
+	change := schema.RowTable{
+		Width: 1, Times: []int64{originMs + 50}, Values: []schema.Value{4}, Qualities: []schema.Quality{schema.Good},
+	}
+	f.cluster.Commit(apitest.Site,
+		twin.Input{Messages: []protocol.Message{device.EncodeBackfill(11, schema.High, &change)}})
+	restarted.waitUntil("the late change", func() bool {
+		return restarted.historical[len(restarted.historical)-1].value.TimestampMs == originMs+50
+	})
 }
 
 func TestBackfillContinuesAfterARestart(t *testing.T) {

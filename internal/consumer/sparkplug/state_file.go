@@ -38,6 +38,8 @@ type streamState struct {
 	Channel    string   `json:"channel"`
 	ResumeMs   int64    `json:"resumeMs"`
 	FallbackMs [2]int64 `json:"fallbackMs"`
+	// Disputes holds the start, the mark's time and the search's expiry of each of coverage.lateChanges.
+	Disputes [][3]int64 `json:"disputes,omitempty"`
 }
 
 // getStatePrefix returns the start of the names of all files of one broker and group.
@@ -87,6 +89,7 @@ func (p *sitePublisher) loadState() error {
 			c := coverage{channelName: stream.Channel}
 			c.startAfter(stream.ResumeMs)
 			c.fallbackMs = stream.FallbackMs
+			c.resumeLateChanges(stream.Disputes)
 			n.restored[stream.Device] = append(n.restored[stream.Device], c)
 		}
 	}
@@ -97,7 +100,8 @@ func (p *sitePublisher) saveState() error {
 	file := stateFile{Version: stateFileVersion, Patterns: p.options.Patterns, Sites: p.sites.listNames()}
 	addStream := func(device string, c *coverage) {
 		if c.seenMs != 0 {
-			file.Streams = append(file.Streams, streamState{device, c.channelName, c.getResumeMs(), c.fallbackMs})
+			file.Streams = append(file.Streams,
+				streamState{device, c.channelName, c.getResumeMs(), c.fallbackMs, c.listDisputes()})
 		}
 	}
 	p.updateNode(func() {

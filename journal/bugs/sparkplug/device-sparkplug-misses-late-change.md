@@ -12,5 +12,4 @@ reads that range again, at doubling delays of up to 10 minutes, for 72 hours.
 
 **Test:** `TestDisputedSamplesAreSentAgainAsBad`.
 
-**Cost:** The disputes of a computed channel have no such sample, and cost those queries, for at most 256 per metric. A
-restart of the publisher forgets the search, unless it repeats the dispute.
+**Cost:** The disputes of a computed channel have no such sample, and cost those queries, for at most 256 per metric.
