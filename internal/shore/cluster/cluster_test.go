@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -59,14 +60,18 @@ func TestWipedReplicaReceivesHistory(t *testing.T) {
 func TestBlockedSiteDelaysNoOtherSite(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 3, clustertest.NewSite(testSite, 0, 1, 2), clustertest.NewSite("blocked", 0, 1, 2))
-	var blockedCount atomic.Int32
+	var blockedCount, appliedCount atomic.Int32
 	for index := range c.options {
 		c.options[index].NewStateMachine = func(site string, store store.Store) StateMachine {
 			machine := clustertest.NewMachine(store)
+			countApplied := sync.OnceFunc(func() { appliedCount.Add(1) })
 			if site != testSite {
 				machine.OnApply = func(Entry, clustertest.State) {
-					blockedCount.Add(1)
-					<-t.Context().Done()
+					// A leader that blocks earlier can no longer copy the new site to a follower.
+					if countApplied(); appliedCount.Load() >= 3 {
+						blockedCount.Add(1)
+						<-t.Context().Done()
+					}
 				}
 			}
 			return machine
