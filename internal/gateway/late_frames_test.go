@@ -96,3 +96,25 @@ func TestLaneThatExceedsTheLinkIsShedAlone(t *testing.T) {
 		}
 	}
 }
+
+// The lane takes over half of the link, so its restoration would take several seconds.
+func TestLargeLaneThatFitsIsNotShedAfterAPause(t *testing.T) {
+	t.Parallel()
+	for deviceCount := 1; deviceCount <= 2; deviceCount++ {
+		s := newTestSite(t, linkemu.Conditions{RateKbps: 256, DelayMs: 300}, 1, deviceCount)
+		high := &s.devices[0].lanes[schema.High]
+		high.addedSize = 2000
+		s.run(10 * time.Second)
+		// The frames of a pause of 1.8 s arrive at once.
+		high.addedSize *= 18
+		s.devices[0].writeRow(s.now, s.sampleBits)
+		high.addedSize /= 18
+		s.devices[0].sendFrame(s.now, int(schema.High))
+		for range 100 {
+			s.run(testRowPeriod)
+			if _, shed := s.countDegraded(); shed[schema.High] > 0 {
+				t.Fatalf("at %v the lane is shed on a site of %d devices", s.now, deviceCount)
+			}
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/protocol/capability"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
@@ -33,12 +34,14 @@ func TestFirstSampleOfAReplacedSpoolFollowsAnInterruption(t *testing.T) {
 	expect.Equal(t, "skips of the second spool", listSkips(second),
 		[]schema.Skip{schema.SkipInterruption, schema.SkipNone})
 
+	f.applyInput(Input{Capabilities: capability.RoughLosses})
 	third := second.restart(t, channels)
 	third.register.InstallationID, third.register.BootCount = 9, 1
 	for f.register(third).Status != protocol.Accepted {
 		f.nowMs += 1000
 	}
 	third = third.restart(t, []schema.Channel{{Name: "brake", Interval: time.Hour}})
+	third.register.InstallationID = 9
 	for f.register(third).Status != protocol.Accepted {
 		f.nowMs += 1000
 	}
