@@ -73,6 +73,9 @@ func TestUpgradedDeviceSkipsAMachineWhoseIDSharesTwoTimesWithAnother(t *testing.
 }
 
 func TestUpgradedDeviceKeepsTheReadingsOfACounterThatWraps(t *testing.T) {
+	expect.Equal(t, "the speeds with a period of 3", readOnUpgradedDevice(t,
+		[3]int{0, 1, 1}, [3]int{0, 2, 2}, [3]int{1, 3, 3}, [3]int{1, 1, 4}, [3]int{2, 2, 5}, [3]int{2, 3, 6}),
+		[]string{"1 2 3 4 5 6", "1 2 3 4 5 6"})
 	expect.Equal(t, "the speeds", readOnUpgradedDevice(t,
 		[3]int{0, 1, 1}, [3]int{0, 2, 2}, [3]int{1, 3, 3}, [3]int{1, 4, 4}, [3]int{2, 1, 5}, [3]int{2, 2, 6}),
 		[]string{"1 2 3 4 5 6", "1 2 3 4 5 6"})
