@@ -786,7 +786,7 @@ verdict rests on the diff alone. The reviewer wrote the one correction, which ha
 
 ## Changes after 52f002d1
 
-An independent, model-made review covered each commit up to ef3d6407 that rewrites lines of a test, the checker, the harness or CI. "By reading" means that the
+An independent, model-made review covered each commit up to 72883a04 that rewrites lines of a test, the checker, the harness or CI. "By reading" means that the
 verdict rests on the diff alone. The reviewer wrote the corrections, which have had no second review. Each only adds a check.
 
 ### Weaker
@@ -801,6 +801,8 @@ verdict rests on the diff alone. The reviewer wrote the corrections, which have 
 | 7fedfa7f | The ledger's model runs with `rough-losses` only. | No: a site without that capability still runs the former code. | Corrected: it runs both ways, and both pass. |
 | 5747be5d | Two unit tests expect an uncertain loss of refused rows between regular samples, instead of a certain one. | They required certainty of a channel that the lost rows need not have had. | Accepted, by reading: the gaps' times and reason are the same. It is a [cost of the fix](bugs/rows/slow-channel-has-certain-lost-gap.md). |
 | bec4258a, 2204f12a, 4e1edbe0, 3f6dd1ae, a45d2af2 | Seven fixed reproductions, and their libraries, leave CI. | No. | Each passes with 24d79811. CI has only their Go and Python tests now. |
+| 090235e2 | The tests of imports move, and give the device a directive without guards. `TestLargeLaneThatFitsIsNotShedAfterAPause` is deleted. | Only in that it required a rejection, which the fix ends. | Corrected: the deleted test is back without that line, and passes. The imports keep their sizes and limits. One with a guard is a new expected failure, which the README lists. |
+| 90fbc22c | The counter in the test of a wrapping `id` has a period of 4 instead of 3. | No. | Corrected: the test has both, and passes. |
 
 ### As strict or stricter
 
@@ -817,4 +819,17 @@ verdict rests on the diff alone. The reviewer wrote the corrections, which have 
 | 4b12d2fa, d58d3776, 81d0a6d1 | Expected failures must pass, and some move. | No. | Stricter: they keep their seeds and inputs. Those of the last two commits fail without their fixes. |
 | 195d569e | The test of an unannounced structure is separate, and that of a unit has three delays. | Too lenient: the first allowed wrong values until the next check. | Stricter: both, and three new tests, fail without the fix. |
 | 28b8283a, 82306dbe, a7d93336 | Fixtures gain options that are off by default, or lines move into helpers. | No. | As strict, by reading. |
+| 7f1b7a63 | The test of a unit that times out has eight other tags, and the default timeout instead of 2 s. | Too lenient: the others could wait for it. | Stricter, by reading: they must arrive before the timeout, and have no fault. |
+| e679d26b, 0f2348d5 | Tests follow new signatures, and a list gains a seed. | No. | As strict, by reading. |
+| ae3b77cf | Three of the corrections above. | | Stricter. |
 | af8f454d, 7d82f800 | Lines are wrapped. | No. | As strict, by reading. |
+
+### Tests of fixes
+
+The tests of over 30 fixes ran with their commit's product files at its parent. Each fix had a test that failed, except the first below. Tests that need a fix's new
+names do not compile that way, and were not checked.
+
+| Commit | Finding | Correction |
+| --- | --- | --- |
+| d5cd2dac | `TestFirstSampleOfAReplacedSpoolFollowsAnInterruption` passed without the fix. It lacked the capability, and its restart was a further replaced spool. | It now fails without the fix, and passes with it. |
+| bbf50424 | It changes when a request of `high` is delayed, and has no test. | None. |
