@@ -50,6 +50,12 @@ func init() {
 		defer d.mutex.Unlock()
 		d.sender.SetSampledInOrder(isInOrder)
 	}
+	session.SkipDeviceSample = func(device any, channel int, quality Quality, value Value) {
+		d := device.(*Device)
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.sender.SkipSample(channel, quality, value)
+	}
 }
 
 func convertRowTime(origin time.Time, originMs, timeMs int64) time.Duration {

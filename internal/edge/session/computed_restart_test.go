@@ -68,3 +68,28 @@ func TestSlowInputCountsAfterARestartUntilItsNextSampleIsDue(t *testing.T) {
 		expect.Equal(t, "the last results of c0", results[len(results)-2:], expected)
 	}
 }
+
+func TestSkippedSampleWithAnotherValueEndsARestoredInput(t *testing.T) {
+	for _, formula := range []string{"a - c1", "a - b * 2"} {
+		h := newComputingHarness(t, formula, "b * 2")
+		channels := slices.Clone(h.sender.spool.Schema().Channels)
+		channels[1].Interval = time.Minute
+		h.start(channels)
+		h.check(h.writeScan(inputSample{timeMs: 100, channel: 1, value: 2}, inputSample{timeMs: 500, value: 5}))
+		h.sender.FlushComputed(h.now)
+		h.start(channels)
+		writeFastInput := func(timeMs int64) {
+			h.check(h.writeScan(inputSample{timeMs: timeMs, value: 9}))
+			h.sender.FlushComputed(h.now)
+		}
+		restored := h.sender.computed.repeated[1].Value
+		h.sender.SkipSample(1, schema.Good, restored)
+		writeFastInput(900)
+		h.sender.SkipSample(1, schema.Good, restored+1)
+		writeFastInput(1300)
+		h.start(channels)
+		writeFastInput(1700)
+		results := h.listComputed(0)
+		expect.Equal(t, formula, results[len(results)-3:], []string{"900 held 5", "1300 no_data", "1700 no_data"})
+	}
+}

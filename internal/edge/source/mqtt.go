@@ -115,6 +115,19 @@ func removeSamples(records []record.Record, isRemoved func(record.Sample) bool) 
 	return hasRemoved
 }
 
+// skipUntimedSamples removes the samples without a timestamp, which can still show that their channels have changed.
+func skipUntimedSamples(records []record.Record, w *rowWriter) (hasRemoved bool) {
+	for _, r := range records {
+		for _, sample := range r.Samples {
+			if hasArrivalTime(sample) {
+				scaled, value := scaleReading(&w.channels[sample.Channel], sample.Reading)
+				w.sink.SkipSample(sample.Channel, scaled.Quality, value)
+			}
+		}
+	}
+	return removeSamples(records, hasArrivalTime)
+}
+
 // decodePayload returns the valid records, and the error of the first other one.
 func (a *mqttAdapter) decodePayload(byTopic topicDecoders, message mqtt.Message) (records []record.Record, err error) {
 	decoders := slices.DeleteFunc([]*record.Decoder{byTopic[message.Topic], byTopic[""]},
@@ -177,7 +190,7 @@ func (a *mqttAdapter) decodePersistentMessage(
 	}
 	a.lastHashes[message.Topic] = hashes
 	records, err := a.decodePayload(a.persistentDecoders, message)
-	if lacksTime := removeSamples(records, hasArrivalTime); lacksTime && a.settings.RequiresTime() {
+	if lacksTime := skipUntimedSamples(records, writer); lacksTime && a.settings.RequiresTime() {
 		err = cmp.Or(err, errors.New("the message has no timestamp; add arrival to source.mapping.time"))
 	} else if lacksTime && a.binding == boundID {
 		err = cmp.Or(err, errors.New("the message has no timestamp, and the broker allows only one connection; "+
@@ -209,7 +222,7 @@ func (a *mqttAdapter) decodeCleanMessage(
 		removeSamples(records, func(sample record.Sample) bool { return !hasArrivalTime(sample) })
 	}
 	switch {
-	case isFresh || !removeSamples(records, hasArrivalTime):
+	case isFresh || !skipUntimedSamples(records, writer):
 	case message.Delay > maxMessageDelay:
 		writer.sink.AddSourceLosses(1)
 		writer.warn(delayWarning,

@@ -27,3 +27,13 @@ func TestRepeatedRetainedValueIsTakenFromItsThirdMessage(t *testing.T) {
 		expect.Equal(t, "the number of stored messages taken in a new session", len(listTakenTimes(timeMs)), 0)
 	}
 }
+
+func TestSinkLearnsOfEachSkippedSampleWithoutATimestamp(t *testing.T) {
+	b := startScriptedBroker(t, t.TempDir(), config.Source{Topic: "limit"}, "\nlimit,0,0,low")
+	s, payload := b.session, []byte(`{"limit": 500}`)
+	s.addMessages(s.persistent, mqtt.Message{Topic: "limit", Payload: payload})
+	s.addMessages(s.clean, mqtt.Message{Topic: "limit", Payload: payload, IsRetained: true, Arrival: time.Now()})
+	s.addMessages(s.clean, mqtt.Message{Topic: "limit", Payload: payload, Delay: time.Minute})
+	b.deliver("limit", string(payload))
+	expect.Equal(t, "the number of skipped samples", b.skippedCount.Load(), 3)
+}

@@ -253,6 +253,8 @@ func (discardSink) GetNewestTimeMs(int) int64 { return 0 }
 
 func (discardSink) SetSourceError(error) {}
 
+func (discardSink) SkipSample(int, schema.Quality, schema.Value) {}
+
 func (discardSink) AddSourceLosses(uint64) {}
 
 func (discardSink) SetTimesEstimated(bool) {}

@@ -107,6 +107,10 @@ func (s *deviceSink) WriteScan(scan *assembler.Scan, isPeerTime bool) error {
 	return s.WriteRowsSampled(s.start, s.startTimestamp.UnixMilli(), &scan.RowTable)
 }
 
+func (s *deviceSink) SkipSample(channel int, quality schema.Quality, value schema.Value) {
+	session.SkipDeviceSample(s.Device, channel, quality, value)
+}
+
 func (s *deviceSink) GetTimestampMs(timeMs int64) int64 {
 	return s.GetTimestamp(s.start.Add(time.UnixMilli(timeMs).Sub(s.startTimestamp))).UnixMilli()
 }

@@ -56,6 +56,8 @@ type Sink interface {
 	ListContradicted(changes []device.Change) []device.Change
 	// SetSourceError receives why a session has ended, and nil with the first row of a later one.
 	SetSourceError(err error)
+	// SkipSample is that of session.Sender.
+	SkipSample(channel int, quality schema.Quality, value schema.Value)
 	// AddSourceLosses is that of device.Device.
 	AddSourceLosses(count uint64)
 	// SetResolutionAdvice receives what a time resolution would save, or zeros unless that is most of the payload.

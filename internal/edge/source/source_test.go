@@ -50,6 +50,7 @@ type Recorder struct {
 	advisedResolution time.Duration
 	log               strings.Builder
 	lossCount         atomic.Uint64
+	skippedCount      atomic.Uint64
 	isFull            atomic.Bool
 }
 
@@ -83,6 +84,8 @@ func (r *Recorder) ListEarlierTimes(int, int64, time.Duration, schema.Quality, s
 func (r *Recorder) GetNewestTimeMs(int) int64 { return 0 }
 
 func (r *Recorder) SetSourceError(error) {}
+
+func (r *Recorder) SkipSample(int, schema.Quality, schema.Value) { r.skippedCount.Add(1) }
 
 func (r *Recorder) AddSourceLosses(count uint64) { r.lossCount.Add(count) }
 

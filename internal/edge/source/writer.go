@@ -113,13 +113,18 @@ func (w *rowWriter) adaptKind(channelIndex int, reading record.Reading) {
 	w.widenKind(channelIndex, chooseKind(&w.channels[channelIndex], reading))
 }
 
-// convertSample scales a reading. A number that does not fit the channel is a sensor fault.
-func (w *rowWriter) convertSample(sample record.Sample) (schema.Quality, schema.Value) {
-	channel := &w.channels[sample.Channel]
-	scaled, value := channel.Scale(sample.Reading), schema.Value(0)
-	if scaled.Quality == schema.Good {
+// scaleReading makes a number that does not fit the channel a sensor fault.
+func scaleReading(channel *record.Channel, reading record.Reading) (scaled record.Reading, value schema.Value) {
+	if scaled = channel.Scale(reading); scaled.Quality == schema.Good {
 		scaled.Quality, value, scaled.Problem = scaled.Number.ConvertTo(channel.Kind)
 	}
+	return scaled, value
+}
+
+// convertSample scales a reading, and reports its problem.
+func (w *rowWriter) convertSample(sample record.Sample) (schema.Quality, schema.Value) {
+	channel := &w.channels[sample.Channel]
+	scaled, value := scaleReading(channel, sample.Reading)
 	if w.probe != nil {
 		sample.Problem = scaled.Problem
 		w.probe.addSample(w, sample, scaled.Quality, value)
