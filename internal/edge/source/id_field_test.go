@@ -110,3 +110,20 @@ func TestRowsOfOneTimeWaitForTheNextTimeOrAreSkippedAtAStop(t *testing.T) {
 		})
 	}
 }
+
+func TestMessagesCanRestartTheirRowNumbers(t *testing.T) {
+	for _, idsByMessage := range [][][]int{
+		{{1}, {1, 2, 3}, {1}, {1}, {1, 2}}, {{0, 1}, {0}, {0, 1}}, {{1}, {2}, {3}, {1}, {2}, {1}, {1}, {2}, {3}},
+	} {
+		b, rowCount := startScriptedBroker(t, t.TempDir(), config.Source{Topic: "t1"}, "\nwind,0,0,high"), 0
+		for _, ids := range idsByMessage {
+			payload := "id,time,wind"
+			for _, id := range ids {
+				rowCount++
+				payload += fmt.Sprintf("\n%d,%d,7", id, noonMs+1000*int64(rowCount))
+			}
+			b.deliver("t1", payload)
+		}
+		expect.Equal(t, fmt.Sprint("the number of samples of ", idsByMessage), len(b.getSamples("wind")), rowCount)
+	}
+}

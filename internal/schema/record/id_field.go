@@ -41,6 +41,8 @@ type idHistory struct {
 	// leadingIDs holds the first two ids at lastTime, and previousIDs those of the time before.
 	lastTime                string
 	leadingIDs, previousIDs []string
+	// mayRestart means that a header has followed firstID, which is 0 or 1 and can be the number of a table's only row.
+	mayRestart bool
 }
 
 // findIDColumn returns the column that an idTracker observes, or -1. Beside Iq, Id is a converter's current.
@@ -134,11 +136,14 @@ func (t *idTracker) addID(channel int, id, timeText string, needsSharedTimes boo
 		t.histories, t.firstTime = map[int]*idHistory{}, timeText
 	}
 	h := t.histories[channel]
+	if h != nil && h.mayRestart && id == h.firstID {
+		h, t.idCount = nil, t.idCount-1
+	}
 	if h == nil {
 		h = &idHistory{firstID: id, timeByID: map[string]string{}}
 		t.histories[channel] = h
 	} else if h.secondID == "" && id != h.firstID {
-		h.secondID = id
+		h.secondID, h.mayRestart = id, false
 	}
 	earlierTime, isKnown := h.timeByID[id]
 	isRepeat := isKnown && (timeText != earlierTime || timeText == "")
@@ -169,6 +174,7 @@ func (t *idTracker) isUndecided() bool {
 // numbers, are more likely those of one scan's machines.
 func (t *idTracker) restartNumbering() {
 	for channel, h := range t.histories {
+		h.mayRestart = h.secondID == "" && (h.firstID == "0" || h.firstID == "1")
 		if h.secondID != "" && (h.previousIDs != nil || h.lastTime == "") && isNumeric(h.firstID) {
 			t.idCount -= len(h.timeByID)
 			delete(t.histories, channel)
