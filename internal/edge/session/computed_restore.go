@@ -81,8 +81,8 @@ func (s *Sender) restoreSlowInputs() {
 	s.evaluateRepeatedInputs()
 }
 
-// SkipSample takes a sample that the source has received and cannot write, because its time is unknown. One that differs
-// from a sample of restoreSlowInputs ends that, and the results that evaluateRepeatedInputs has derived from it.
+// SkipSample takes a sample that the source cannot write, because its time is unknown. One that differs from a sample
+// of restoreSlowInputs ends that, and the results that evaluateRepeatedInputs has derived from it.
 func (s *Sender) SkipSample(channel int, quality schema.Quality, value schema.Value) {
 	restored := &s.computed.repeated[channel]
 	if restored.Quality != schema.Held || quality.IsGood() && value == restored.Value {
