@@ -112,3 +112,17 @@ func TestSteadyCountingAfterAResetIsExactHoweverSlowItWasBefore(t *testing.T) {
 	increases := describeIncreases(f.readWindows("meter", startMs, startMs+10*hourMs, time.Hour))
 	expect.Equal(t, "increases", increases[2:], slices.Repeat([]string{"12000.0±0.0"}, 8))
 }
+
+func TestUnevenBatchesKeepExactIncreases(t *testing.T) {
+	t.Parallel()
+	values, expected := []float64{2000}, []string{}
+	for _, size := range []float64{5, 50, 1, 300, 2, 1, 300, 1} {
+		total := values[len(values)-1]
+		values = slices.Concat(values, slices.Repeat([]float64{total}, 24), slices.Repeat([]float64{total + size}, 36))
+		expected = append(expected, fmt.Sprintf("%.1f±0.0", size))
+	}
+	f := newFixture(t, Options{})
+	f.saveReadings(f.addMeter(newMeterChannel(time.Minute, 0)), listMinuteReadings(values...), false)
+	increases := describeIncreases(f.readWindows("meter", startMs, startMs+8*hourMs, time.Hour))
+	expect.Equal(t, "increases", increases, expected)
+}

@@ -23,11 +23,13 @@ type levelTrack struct {
 	hasRested, hasRisen bool
 	// hasOrigin means that the read has seen an irregular step, or the counter counting.
 	hasOrigin bool
-	// lastRise is valid if hasRisen. isOutlier means that it is far larger than the rise before it.
+	// lastRise is valid if hasRisen. isOutlier means that it is far larger than maxBatchSize and the rise before.
 	lastRise  counterStep
 	isOutlier bool
 	// countingRate is that of the last rise that was not suspect, or 0.
 	countingRate float64
+	// maxBatchSize is the size of the largest abrupt rise from a rest that was neither suspect nor an outlier.
+	maxBatchSize float64
 }
 
 func (s *counterStep) getSize() float64 { return s.to.Value - s.from.Value }
@@ -65,7 +67,7 @@ func (b *windowBuilder) startLevel(series *seriesTotals, step counterStep) (tota
 	}
 	next := levelTrack{
 		origin: step, formerTotal: total, isUnconfirmed: !isDip && !isTakenBack, hasOrigin: true,
-		countingRate: track.countingRate,
+		countingRate: track.countingRate, maxBatchSize: track.maxBatchSize,
 	}
 	if track.isUnconfirmed {
 		next.formerTotal = track.formerTotal
@@ -106,7 +108,10 @@ func (b *windowBuilder) followRise(series *seriesTotals, rise counterStep) {
 		track.countingRate = rise.getRate()
 	}
 	track.hasOrigin = track.hasOrigin || !isLarge && (!rise.isAbrupt || !track.hasRested)
-	track.isOutlier = isLarge && track.hasRisen && size > minOutlierFactor*track.lastRise.getSize()
+	track.isOutlier = isLarge && track.hasRisen && size > minOutlierFactor*max(track.lastRise.getSize(), track.maxBatchSize)
+	if rise.isAbrupt && track.hasRested && !rise.isAcrossGap && !isSuspect && !track.isOutlier {
+		track.maxBatchSize = max(track.maxBatchSize, size)
+	}
 	track.lastRise, track.hasRisen, track.hasRested = rise, true, false
 }
 
