@@ -32,6 +32,13 @@ func (n *Node) openAuditLog(fs vfs.FS) (err error) {
 	return err
 }
 
+// importOfflineEvents precedes the first request, because those events can end sessions.
+func (n *Node) importOfflineEvents() {
+	if err := n.audit.ImportOfflineEvents(n.inForce.Load().DataDirectory); err != nil {
+		n.logger.Error("the audit log lacks the events of offline commands", "error", err)
+	}
+}
+
 func (n *Node) newSessionMonitor() *account.Monitor {
 	return &account.Monitor{
 		Directory: filepath.Join(n.inForce.Load().DataDirectory, "sessions"), Log: n.audit, Logger: n.logger,
@@ -92,9 +99,6 @@ func (p *peerCopies) startCopies(copies map[string]func() error) {
 func (n *Node) maintainAuditLog(ctx context.Context) {
 	var copies peerCopies
 	defer copies.Wait()
-	if err := n.audit.ImportOfflineEvents(n.inForce.Load().DataDirectory); err != nil {
-		n.logger.Error("the audit log lacks the events of offline commands", "error", err)
-	}
 	for isRunning := true; isRunning; isRunning = clock.Sleep(ctx, auditCopyInterval) {
 		copies.startCopies(n.listAuditCopies(ctx))
 		if err := n.audit.DeleteExpired(); err != nil {

@@ -120,6 +120,7 @@ func StartOnFS(settings config.Twin, fs vfs.FS, logger *slog.Logger) (*Node, err
 	}
 	// Without it, the next start asks the peers about the cached revision.
 	_ = fs.MkdirAll(settings.GetAuditDirectory(), 0o700)
+	n.importOfflineEvents()
 	n.directory.Store(newDirectory(n.credential.Node, n.Cluster.GetServingTopology(), n.Cluster.Groups()))
 	n.setPlannedConfigs(&settings)
 	if err := n.listen(settings); err != nil {

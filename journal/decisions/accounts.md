@@ -41,8 +41,18 @@ it erase one. `restore` cannot write to the twin's log, whose directory shows th
 | The refresh token inside the session | The twins share no secret with which to hide it, and a rotating one needs a single user. |
 | **The signer uses the refresh token every 2 minutes** | Chosen. Its verdict is a sign-out, which the log already spreads. |
 
-OpenID Connect Core 1.0, 11, wants `prompt=consent` with `offline_access`, unless the provider has another ground. It is not sent, because operators would have to consent at each shift.
+OpenID Connect Core 1.0, 11, wants `prompt=consent` with `offline_access`, unless the provider has another ground. It is sent only to a provider that has withheld a refresh token, because operators then consent at each shift.
 A provider that then issues no refresh token cannot be asked for longer than its access token lasts, and so the session lasts no longer, but at least an hour.
+
+### What cannot be confirmed
+
+An outage of the provider or of a twin must sign nobody out. That leaves three known issues.
+
+| Case | Options, none of them measured |
+| --- | --- |
+| The response to a rotation is lost | `invalid_grant` then means a used token or a disabled user, and only the provider's prose tells which. The former access token decides nothing, since a provider may revoke it at a rotation or a reuse. The session goes on, with a warning. |
+| The signer is down | Its peers would need the token, and must agree on who uses it: after a partition, a second use of a rotating token can revoke the grant. That needs a quorum and a new protocol for secrets, and was not built. |
+| The first sign-in at a provider that needs consent | Discovery does not tell. `login consent` for all providers breaks Entra ID. `prompt=consent` with `max_age=0` is one value, but has the users of every provider consent each time. Repeating the authorization asks for a second login, and 0.5.0's clients would not do it. A twin therefore learns it once, on disk. |
 
 ## Sessions that stay ended
 

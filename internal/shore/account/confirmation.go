@@ -12,15 +12,27 @@ import (
 	"golang.org/x/oauth2"
 )
 
-// unconfirmedLifetime limits a session whose user the provider cannot be asked about.
-const unconfirmedLifetime = time.Hour
+const (
+	// unconfirmedLifetime limits a session for which the provider has issued no refresh token.
+	unconfirmedLifetime = time.Hour
+	// refreshTimeout is long, because the response can have the only copy of a rotated refresh token.
+	refreshTimeout = 2 * time.Minute
+	// invalidGrantCode is the error code for a revoked refresh token, and for one that a rotation has replaced.
+	invalidGrantCode = "invalid_grant"
+)
+
+// The values of monitoredSession.GroupsSource.
+const idTokenSource, userInfoSource = "id_token", "user_info"
 
 // errAccessEnded marks the provider's statement that a user no longer has the access of a session.
 var errAccessEnded = errors.New("the identity provider has ended the access")
 
 // accessEndedCodes holds the error codes of a token endpoint that are about the user. The first is that of RFC 6749,
 // 5.2. The others are those of its 4.1.2.1 and of OpenID Connect Core 1.0, 3.1.2.6, which some providers use here too.
-var accessEndedCodes = []string{"invalid_grant", "access_denied", "interaction_required", "login_required"}
+var accessEndedCodes = []string{invalidGrantCode, "access_denied", "interaction_required", "login_required"}
+
+// unknownOutcomeStatuses holds the statuses that can follow a request which the provider has executed.
+var unknownOutcomeStatuses = []int{http.StatusInternalServerError, http.StatusBadGateway, http.StatusGatewayTimeout}
 
 // findConfirmableEnd returns the end of a session with token, or the zero time if the provider can always confirm it.
 func (d *discovery) findConfirmableEnd(token *oauth2.Token) time.Time {
@@ -34,10 +46,18 @@ func (d *discovery) findConfirmableEnd(token *oauth2.Token) time.Time {
 	return end
 }
 
-// confirmAccess asks the provider about the user of open, whose token it can replace. Only errAccessEnded is an answer.
-func (p *Provider) confirmAccess(ctx context.Context, open *monitoredSession) error {
-	ctx, cancel := context.WithTimeout(ctx, providerTimeout)
-	defer cancel()
+// checkAvailability repeats the discovery, which changes nothing at the provider.
+func (p *Provider) checkAvailability(ctx context.Context) error {
+	d, err := p.discover(ctx)
+	if err == nil {
+		_, err = oidc.NewProvider(oidc.ClientContext(ctx, d.client), p.settings.Issuer)
+	}
+	return err
+}
+
+// confirmAccess asks the provider about the user of open. It updates open, and calls save after each change, and before
+// each request that can invalidate the token. Only errAccessEnded is an answer.
+func (p *Provider) confirmAccess(ctx context.Context, open *monitoredSession, save func() error) error {
 	d, client, err := p.newClient(ctx)
 	if err != nil {
 		return err
@@ -46,12 +66,33 @@ func (p *Provider) confirmAccess(ctx context.Context, open *monitoredSession) er
 	if open.Token.RefreshToken == "" {
 		return d.checkAccessToken(ctx, open.Token)
 	}
-	token, err := refreshToken(ctx, *client, open.Token.RefreshToken)
-	if err != nil {
-		return err
+	hadLostResponse := open.HasPendingRotation
+	if !open.HasStableToken {
+		if err := p.checkAvailability(ctx); err != nil {
+			return err
+		}
+		open.HasPendingRotation = true
+		if err := save(); err != nil {
+			return err
+		}
 	}
-	open.Token = &oauth2.Token{RefreshToken: token.RefreshToken}
-	return p.confirmGroups(ctx, d, token, open)
+	refreshClient := &http.Client{Transport: d.client.Transport, Timeout: refreshTimeout}
+	token, err := refreshToken(oidc.ClientContext(ctx, refreshClient), *client, open.Token.RefreshToken)
+	switch failure, hasResponse := errors.AsType[*oauth2.RetrieveError](err); {
+	case err == nil:
+		open.HasStableToken, open.HasPendingRotation = token.RefreshToken == open.Token.RefreshToken, false
+		open.Token = &oauth2.Token{RefreshToken: token.RefreshToken}
+		if err = save(); err == nil {
+			err = p.confirmGroups(ctx, d, token, open)
+		}
+	case hadLostResponse && errors.Is(err, errAccessEnded) && failure.ErrorCode == invalidGrantCode:
+		open.Token = &oauth2.Token{}
+		err = fmt.Errorf("the refresh token of %s is refused, possibly because a lost response has rotated it; "+
+			"the provider can no longer end that session, but oidc.blocked_users can", open.Actor)
+	case hasResponse && !slices.Contains(unknownOutcomeStatuses, failure.Response.StatusCode):
+		open.HasPendingRotation = hadLostResponse
+	}
+	return errors.Join(err, save())
 }
 
 // refreshToken tries both ways to send the client's secret. oauth2 would too, but returns only the second error.
@@ -67,7 +108,7 @@ func refreshToken(ctx context.Context, client oauth2.Config, secret string) (tok
 		if refusal == nil {
 			break
 		} else if slices.Contains(accessEndedCodes, refusal.ErrorCode) {
-			return nil, fmt.Errorf("%w: %s %s", errAccessEnded, refusal.ErrorCode, refusal.ErrorDescription)
+			return nil, fmt.Errorf("%w: %w", errAccessEnded, refusal)
 		}
 	}
 	return token, err
@@ -97,11 +138,12 @@ func (d *discovery) checkAccessToken(ctx context.Context, token *oauth2.Token) e
 	return fmt.Errorf("the user info has the status %s", response.Status)
 }
 
-// confirmGroups compares the groups of open with those that come with a refreshed token. OpenID Connect Core 1.0, 12.2,
-// lets that lack the ID token, so an absent claim proves nothing.
+// confirmGroups compares the groups of open with those that come with a refreshed token. A provider can omit an empty
+// claim, but OpenID Connect Core 1.0, 12.2, also lets it omit the ID token or its optional claims. So an absent claim
+// means no group only in open.GroupsSource.
 func (p *Provider) confirmGroups(ctx context.Context, d *discovery, token *oauth2.Token, open *monitoredSession) error {
-	claims := map[string]any{}
-	if token.Extra("id_token") != nil {
+	claims, hasIDToken := map[string]any{}, token.Extra("id_token") != nil
+	if hasIDToken {
 		idToken, idClaims, err := p.verifyIDToken(ctx, d, token)
 		if err != nil {
 			return err
@@ -110,14 +152,20 @@ func (p *Provider) confirmGroups(ctx context.Context, d *discovery, token *oauth
 		}
 		claims = idClaims
 	}
-	if claims[p.settings.GroupsClaim] == nil {
-		if err := d.addUserInfo(ctx, token, open.Subject, claims); err != nil || claims[p.settings.GroupsClaim] == nil {
-			return err
-		}
+	if claims[p.settings.GroupsClaim] != nil {
+		open.GroupsSource = idTokenSource
+	} else if err := d.addUserInfo(ctx, token, open.Subject, claims); err != nil {
+		return err
+	} else if claims[p.settings.GroupsClaim] != nil {
+		open.GroupsSource = userInfoSource
+	} else if open.GroupsSource == "" || open.GroupsSource == idTokenSource && !hasIDToken {
+		return nil
 	}
 	groups, err := p.readGroups(claims)
-	if removed := subtract(open.Groups, groups); err == nil && len(removed) > 0 {
+	if err != nil && !errors.Is(err, errGroupsAbsent) {
+		return fmt.Errorf("the claim %q of %s %w", p.settings.GroupsClaim, open.Actor, err)
+	} else if removed := subtract(open.Groups, groups); len(removed) > 0 {
 		return fmt.Errorf("%w: the user has left the groups %q", errAccessEnded, removed)
 	}
-	return err
+	return nil
 }

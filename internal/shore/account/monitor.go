@@ -1,6 +1,7 @@
 package account
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -24,6 +25,8 @@ const (
 	// maxConfirmationCount limits the concurrent requests to the provider.
 	maxConfirmationCount = 4
 	sessionFileSuffix    = ".json"
+	// consentFileSuffix follows the hash of a provider that issues refresh tokens only with prompt=consent.
+	consentFileSuffix = ".consent"
 )
 
 // monitoredSession is the file of a session. Token is a secret of the twin that has signed it.
@@ -35,6 +38,17 @@ type monitoredSession struct {
 	Groups   []string      `json:"groups"`
 	End      time.Time     `json:"end"`
 	Token    *oauth2.Token `json:"token"`
+	// HasStableToken means that the last refresh has not rotated Token. HasPendingRotation means that a refresh whose
+	// response is not stored can have rotated it.
+	HasStableToken     bool `json:"has_stable_token,omitempty"`
+	HasPendingRotation bool `json:"has_pending_rotation,omitempty"`
+	// GroupsSource is where a confirmation gets the groups, or empty if that is unknown.
+	GroupsSource string `json:"groups_source,omitempty"`
+}
+
+func (s *monitoredSession) encode() []byte {
+	data, _ := json.Marshal(s) // Its fields always encode.
+	return data
 }
 
 // Monitor signs out the sessions of one twin whose users the provider no longer accepts. A session outlasts a provider
@@ -46,24 +60,49 @@ type Monitor struct {
 	Logger    *slog.Logger
 }
 
-func (m *Monitor) writeSession(open *monitoredSession) error {
-	data, _ := json.Marshal(open) // Its fields always encode.
-	return atomicfile.Write(filepath.Join(m.Directory, open.ID+sessionFileSuffix), data)
+func (m *Monitor) getSessionPath(id string) string {
+	return filepath.Join(m.Directory, id+sessionFileSuffix)
+}
+
+func (m *Monitor) getConsentPath(provider *Provider) string {
+	return filepath.Join(m.Directory, getProviderHash(provider.settings)+consentFileSuffix)
+}
+
+// LoadConsent precedes Provider.Start. It makes provider ask for consent if that was needed before a restart.
+func (m *Monitor) LoadConsent(provider *Provider) {
+	if _, err := os.Stat(m.getConsentPath(provider)); err == nil {
+		provider.needsConsent.Store(true)
+	}
 }
 
 // AddSession follows Sessions.Start for user, a result of provider.
-func (m *Monitor) AddSession(provider *Provider, user *User, principal *Principal) error {
-	token := user.token
-	if token.RefreshToken != "" {
-		token = &oauth2.Token{RefreshToken: token.RefreshToken}
-	} else {
+func (m *Monitor) AddSession(ctx context.Context, provider *Provider, user *User, principal *Principal) error {
+	open := &monitoredSession{
+		ID: principal.Session, Provider: getProviderHash(provider.settings), Actor: principal.Name,
+		Subject: user.Subject, Groups: selectListedGroups(provider.settings, user), End: principal.Expiry,
+		Token: user.token,
+	}
+	if user.token.RefreshToken == "" {
 		m.Logger.Warn("the identity provider has issued no refresh token, which can shorten the session; if that "+
 			"recurs, allow that grant for the client", "actor", principal.Name, "end", principal.Expiry)
+	} else {
+		open.Token = &oauth2.Token{RefreshToken: user.token.RefreshToken}
+		open.GroupsSource = userInfoSource
+		if user.hasGroupsInIDToken {
+			// Only a refresh shows whether later ID tokens have the claim too. After a failure, the next one does.
+			ctx, cancel := context.WithTimeout(ctx, providerTimeout)
+			defer cancel()
+			open.GroupsSource = ""
+			_ = provider.confirmAccess(ctx, open, func() error { return nil })
+		}
+		// A provider that refuses prompt=consent never gets here, so a restart ends its refusals.
+		if provider.needsConsent.Load() {
+			if err := atomicfile.Write(m.getConsentPath(provider), nil); err != nil {
+				return err
+			}
+		}
 	}
-	return m.writeSession(&monitoredSession{
-		ID: principal.Session, Provider: getProviderHash(provider.settings), Actor: principal.Name,
-		Subject: user.Subject, Groups: selectListedGroups(provider.settings, user), End: principal.Expiry, Token: token,
-	})
+	return atomicfile.Write(m.getSessionPath(open.ID), open.encode())
 }
 
 // ConfirmSessions asks provider, which is nil without one, about each open session. Calls must not overlap.
@@ -85,6 +124,28 @@ func (m *Monitor) ConfirmSessions(ctx context.Context, provider *Provider) {
 	if err := running.Wait(); err != nil && ctx.Err() == nil {
 		m.Logger.Warn("a session stays open without the identity provider's confirmation", "error", err)
 	}
+	if err := m.endLostSessions(ctx, provider); err != nil && ctx.Err() == nil {
+		m.Logger.Warn("a session whose file is lost can stay open", "error", err)
+	}
+}
+
+// endLostSessions signs out the sessions whose files this twin has lost, because nobody can confirm them any more. It
+// does so only while provider is available for a new sign-in.
+func (m *Monitor) endLostSessions(ctx context.Context, provider *Provider) error {
+	if provider == nil {
+		return nil
+	}
+	signIns, err := m.Log.ListOpenSignIns(provider.settings.SessionLifetime)
+	for _, event := range signIns {
+		path := m.getSessionPath(event.Session)
+		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err := provider.checkAvailability(ctx); err != nil {
+			return err
+		}
+		err = errors.Join(err, m.signOut(&monitoredSession{ID: event.Session, Actor: event.Actor}, path, "its file is lost"))
+	}
+	return err
 }
 
 func (m *Monitor) confirmSession(ctx context.Context, provider *Provider, path string) error {
@@ -104,11 +165,16 @@ func (m *Monitor) confirmSession(ctx context.Context, provider *Provider, path s
 	case provider == nil || getProviderHash(provider.settings) != open.Provider:
 		return nil
 	}
-	former := open.Token.RefreshToken
-	if err = provider.confirmAccess(ctx, &open); errors.Is(err, errAccessEnded) {
+	err = provider.confirmAccess(ctx, &open, func() (err error) {
+		if next := open.encode(); !bytes.Equal(next, data) {
+			if err = atomicfile.Write(path, next); err == nil {
+				data = next
+			}
+		}
+		return err
+	})
+	if errors.Is(err, errAccessEnded) {
 		return m.signOut(&open, path, err.Error())
-	} else if open.Token.RefreshToken != former {
-		err = errors.Join(err, m.writeSession(&open))
 	}
 	return err
 }
@@ -118,5 +184,5 @@ func (m *Monitor) signOut(open *monitoredSession, path, reason string) error {
 	if err != nil {
 		return err
 	}
-	return os.Remove(path)
+	return os.RemoveAll(path)
 }

@@ -29,6 +29,8 @@ const (
 // ErrProviderUnavailable marks an error that is not the user's.
 var ErrProviderUnavailable = errors.New("the identity provider is unavailable")
 
+var errGroupsAbsent = errors.New("is absent: the user has no group, or oidc.groups_claim or oidc.scopes is wrong")
+
 // User is what the provider states of somebody who has signed in.
 type User struct {
 	Subject, Name string
@@ -36,6 +38,8 @@ type User struct {
 	// token is the provider's answer. It can confirm the user until confirmableEnd, or always if that is zero.
 	token          *oauth2.Token
 	confirmableEnd time.Time
+	// hasGroupsInIDToken is false if Groups is from the user info.
+	hasGroupsInIDToken bool
 }
 
 // Attempt is a sign-in that the browser continues at URL. It keeps the rest until the provider returns State.
@@ -171,14 +175,15 @@ func (p *Provider) Finish(ctx context.Context, redirectURL, code, verifier strin
 	} else if idToken.Nonce != getNonce(verifier) {
 		return nil, errors.New("the ID token belongs to another sign-in")
 	}
-	if claims[p.settings.NameClaim] == nil || claims[p.settings.GroupsClaim] == nil {
+	hasGroupsInIDToken := claims[p.settings.GroupsClaim] != nil
+	if claims[p.settings.NameClaim] == nil || !hasGroupsInIDToken {
 		if err := d.addUserInfo(ctx, token, idToken.Subject, claims); err != nil {
 			return nil, err
 		}
 	}
 	user, err := p.readUser(idToken.Subject, claims)
 	if err == nil {
-		user.token, user.confirmableEnd = token, d.findConfirmableEnd(token)
+		user.token, user.confirmableEnd, user.hasGroupsInIDToken = token, d.findConfirmableEnd(token), hasGroupsInIDToken
 		p.needsConsent.CompareAndSwap(false, d.hasOfflineAccess && token.RefreshToken == "")
 	}
 	return user, err
@@ -250,7 +255,7 @@ func (p *Provider) readGroups(claims map[string]any) (names []string, _ error) {
 		return nil, errors.New("is only referred to in _claim_names, as after an overage of groups; have the " +
 			"provider send only the groups that are assigned to the application")
 	} else if claim == nil {
-		return nil, errors.New("is absent: the user has no group, or oidc.groups_claim or oidc.scopes is wrong")
+		return nil, errGroupsAbsent
 	}
 	groups, isList := claim.([]any)
 	if !isList {

@@ -63,6 +63,9 @@ func (s signInService) StartSignIn(
 		return nil, err
 	}
 	defer func() { <-s.slots }()
+	if monitor := s.server.sessionMonitor; monitor != nil {
+		monitor.LoadConsent(current.provider)
+	}
 	attempt, err := current.provider.Start(ctx, request.RedirectUrl)
 	if err != nil {
 		return nil, convertSignInError(err, connect.CodeInvalidArgument)
@@ -89,11 +92,12 @@ func (s signInService) FinishSignIn(
 		return nil, c.recordRefusal(convertSignInError(err, connect.CodeUnauthenticated))
 	}
 	if monitor := s.server.sessionMonitor; monitor != nil {
-		if err := monitor.AddSession(current.provider, user, c.principal); err != nil {
+		if err := monitor.AddSession(ctx, current.provider, user, c.principal); err != nil {
 			return nil, apierror.New(connect.CodeUnavailable, "store the session: %w", err)
 		}
 	}
 	event := c.newAuditEvent(audit.SignIn)
+	event.SessionEnd = c.principal.Expiry
 	event.Details = fmt.Sprintf("subject %q, roles %v", user.Subject, c.principal.Grants)
 	if err := s.server.recordEvent(event); err != nil {
 		return nil, err

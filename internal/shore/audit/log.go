@@ -48,6 +48,8 @@ type Event struct {
 	Error     string `json:"error,omitempty"`
 	// OmittedCount is the number of refusals before this one that exceeded the rate limit.
 	OmittedCount uint64 `json:"omitted_count,omitempty"`
+	// SessionEnd is set in a SignIn, except by release 0.5.0, which keeps no file of a session.
+	SessionEnd time.Time `json:"session_end,omitzero"`
 	// Policy applies to the sessions from before Revision, or if either has none, to those issued up to Through.
 	Policy   *SessionPolicy `json:"policy,omitempty"`
 	Revision uint64         `json:"revision,omitempty"`
@@ -97,6 +99,7 @@ type Log struct {
 	options  Options
 	refusals refusalLimiter
 	changes  changeLimiter
+	signIns  signInIndex
 	signOuts
 
 	// mutex guards the rest, and each write.

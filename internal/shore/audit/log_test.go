@@ -142,7 +142,8 @@ func TestChangesBeyondAnActorsLimitAreRefused(t *testing.T) {
 func TestOfflineCommandIsInTheLogOnceTheTwinHasStarted(t *testing.T) {
 	disk, failure := vfs.NewMem(), errors.New("no backup")
 	for _, expected := range []error{failure, nil} {
-		err := RunOfflineCommand(disk, "data", "twin-1", "restore", "backups", func() error { return expected })
+		err := RunOfflineCommand(disk, "data", "data/audit", "twin-1", "restore", "backups",
+			func() error { return expected })
 		expect.Equal(t, "the command's error", errors.Is(err, expected), true)
 	}
 	expect.Equal(t, "directories", expect.Must(disk.List("data")), []string{offlineDirectoryName})
@@ -157,4 +158,23 @@ func TestOfflineCommandIsInTheLogOnceTheTwinHasStarted(t *testing.T) {
 		"change restore backups", "change restore backups", "result restore applied", "result restore no backup",
 	})
 	expect.Equal(t, "directory count", len(expect.Must(disk.List("data"))), 0)
+}
+
+func TestTwinWithAnEmptyDiskListsOnlyItsOwnOpenSignIns(t *testing.T) {
+	signer, peer, end := openLog(vfs.NewMem()), openLog(vfs.NewMem()), time.Now().Add(time.Hour)
+	peer.options.Twin = "peer"
+	expect.NoError(t, signer.Record(Event{Kind: SignIn, Session: "open", SessionEnd: end}),
+		signer.Record(Event{Kind: SignIn, Session: "of 0.5.0"}),
+		signer.Record(Event{Kind: SignIn, Session: "ended", SessionEnd: end}),
+		peer.Record(Event{Kind: SignOut, Session: "ended"}),
+		peer.Record(Event{Kind: SignIn, Session: "of the peer", SessionEnd: end}), peer.CopyFrom("signer", signer.Answer))
+	signer = openLog(vfs.NewMem())
+	for _, expected := range []string{"", "open", "open"} {
+		sessions := ""
+		for _, event := range expect.Must(signer.ListOpenSignIns(day)) {
+			sessions += event.Session
+		}
+		expect.Equal(t, "sessions", sessions, expected)
+		expect.NoError(t, signer.CopyFrom("peer", peer.Answer))
+	}
 }

@@ -3,6 +3,7 @@ package audit
 import (
 	"crypto/rand"
 	"errors"
+	"io"
 	"math"
 	"os/user"
 	"time"
@@ -14,16 +15,32 @@ import (
 // the twin's, whose presence tells that the twin has run on its data.
 const offlineDirectoryName = "offline-audit"
 
-func openOfflineLog(fs vfs.FS, dataDirectory, twin string) (*Log, error) {
+func openWithoutExpiry(fs vfs.FS, directory, twin string) (*Log, error) {
 	return Open(Options{
-		FS: fs, Directory: fs.PathJoin(dataDirectory, offlineDirectoryName), Twin: twin,
-		GetRetention: func() time.Duration { return math.MaxInt64 },
+		FS: fs, Directory: directory, Twin: twin, GetRetention: func() time.Duration { return math.MaxInt64 },
 	})
 }
 
+func openOfflineLog(fs vfs.FS, dataDirectory, twin string) (*Log, error) {
+	return openWithoutExpiry(fs, fs.PathJoin(dataDirectory, offlineDirectoryName), twin)
+}
+
+// findStartTime returns the time of the first event of the log in directory, or the present if none is readable.
+func findStartTime(fs vfs.FS, directory string) time.Time {
+	start := time.Now().UTC()
+	if log, err := openWithoutExpiry(fs, directory, ""); err == nil {
+		_, _ = log.Read(time.Time{}, start, func(event *Event) error {
+			start = event.Time
+			return io.EOF // It ends the read.
+		})
+	}
+	return start
+}
+
 // RunOfflineCommand calls run, which changes dataDirectory, between a Change and its Result. The actor is the user of
-// the operating system.
-func RunOfflineCommand(fs vfs.FS, dataDirectory, twin, method, details string, run func() error) error {
+// the operating system. A success ends the sessions that precede the twin's log in auditDirectory, because their
+// sign-outs can have been lost with the disks.
+func RunOfflineCommand(fs vfs.FS, dataDirectory, auditDirectory, twin, method, details string, run func() error) error {
 	event := Event{Kind: Change, Actor: "system/unknown", Method: method, RequestID: rand.Text(), Details: details}
 	if current, err := user.Current(); err == nil {
 		event.Actor = "system/" + current.Username
@@ -36,7 +53,11 @@ func RunOfflineCommand(fs vfs.FS, dataDirectory, twin, method, details string, r
 		return err
 	}
 	err = run()
-	return errors.Join(err, log.Record(event.NewResult(err)))
+	result := event.NewResult(err)
+	if err == nil {
+		result.Policy, result.Through = &SessionPolicy{}, findStartTime(fs, auditDirectory)
+	}
+	return errors.Join(err, log.Record(result))
 }
 
 // ImportOfflineEvents moves the events of RunOfflineCommand into l.

@@ -9,10 +9,11 @@
 **Fix.** The signer [asks it every 2 minutes](../../decisions/accounts.md#users-whom-the-provider-has-disabled), also about the user's groups.
 
 **Its own bug.** An independent, model-made test of the fix got sessions of an hour from oidc-provider with its defaults (`accounts-standard-provider-shortens-session`). A provider
-may ignore `offline_access` without `prompt=consent`. Entra ID is said to refuse two values of `prompt`, which was not tried. So a twin adds it only after a sign-in without a refresh
-token, and that first session after each start stays short. `TestSignInAsksForConsentOnceTheProviderHasWithheldARefreshToken` shows it.
+may ignore `offline_access` without `prompt=consent`. Several projects report that Entra ID refuses two values of `prompt` (AADSTS90023), which was not tried. So a twin adds it only after a sign-in without a refresh
+token, and remembers on disk that it has worked. Each twin's very first session stays short. See `TestSignInAsksForConsentOnceTheProviderHasWithheldARefreshToken` and
+`TestConsentIsRequestedAfterARestartOnceItHasBroughtARefreshToken`.
 
 **Tests.** `TestSessionEndsOnceTheProviderHasDisabledItsUser`, `TestSessionEndsOnceItsUserHasLeftAListedGroup`, `TestSessionOutlastsAWrongSecretOfTheClient`. Real twins also ran against
 oidc-provider, with and without rotating refresh tokens. No commercial provider was tried.
 
-**Cost.** A twin stores refresh tokens. Without them, a session lasts about an hour. If the answer to a rotation is lost, the user must sign in again. A session whose signer is down is not checked.
+**Cost.** A twin stores refresh tokens. Without them, a session lasts about an hour. A session whose signer is down is not checked.
