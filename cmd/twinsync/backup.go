@@ -42,8 +42,9 @@ func withAuditedTwinConfig(
 	return withTwinConfig(command, func(arguments []string, settings config.Twin, credential *pki.Credential) error {
 		words := slices.Clone(arguments)
 		command.Flags().Visit(func(flag *pflag.Flag) { words = append(words, "--"+flag.Name+"="+flag.Value.String()) })
-		return audit.RunOfflineCommand(vfs.Default, settings.DataDirectory, settings.GetAuditDirectory(), credential.Node,
-			command.Name(), fmt.Sprintf("%q", words), func() error { return run(arguments, settings, credential) })
+		return audit.RunOfflineCommand(vfs.Default, settings.DataDirectory, settings.GetAuditDirectory(),
+			credential.Node, command.Name(), fmt.Sprintf("%q", words),
+			func() error { return run(arguments, settings, credential) })
 	})
 }
 

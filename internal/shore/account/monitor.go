@@ -143,7 +143,8 @@ func (m *Monitor) endLostSessions(ctx context.Context, provider *Provider) error
 		} else if err := provider.checkAvailability(ctx); err != nil {
 			return err
 		}
-		err = errors.Join(err, m.signOut(&monitoredSession{ID: event.Session, Actor: event.Actor}, path, "its file is lost"))
+		lost := &monitoredSession{ID: event.Session, Actor: event.Actor}
+		err = errors.Join(err, m.signOut(lost, path, "its file is lost"))
 	}
 	return err
 }

@@ -335,7 +335,8 @@ func TestRestoreEndsTheSessionsWhoseSignOutsCanBeLost(t *testing.T) {
 			log := expect.Must(audit.Open(audit.Options{
 				FS: disk, Directory: "data/audit", GetRetention: func() time.Duration { return 48 * time.Hour },
 			}))
-			expect.NoError(t, log.ImportOfflineEvents("data"), RecordEndedSessions(log, nil, Settings{OIDC: newSettings()}))
+			expect.NoError(t, log.ImportOfflineEvents("data"),
+				RecordEndedSessions(log, nil, Settings{OIDC: newSettings()}))
 			return NewSessions(newSettings(), credential, log)
 		}
 		user := &User{Name: "a", Groups: []string{"shift"}}

@@ -183,7 +183,8 @@ func (p *Provider) Finish(ctx context.Context, redirectURL, code, verifier strin
 	}
 	user, err := p.readUser(idToken.Subject, claims)
 	if err == nil {
-		user.token, user.confirmableEnd, user.hasGroupsInIDToken = token, d.findConfirmableEnd(token), hasGroupsInIDToken
+		user.token, user.confirmableEnd = token, d.findConfirmableEnd(token)
+		user.hasGroupsInIDToken = hasGroupsInIDToken
 		p.needsConsent.CompareAndSwap(false, d.hasOfflineAccess && token.RefreshToken == "")
 	}
 	return user, err

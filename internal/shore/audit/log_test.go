@@ -167,7 +167,8 @@ func TestTwinWithAnEmptyDiskListsOnlyItsOwnOpenSignIns(t *testing.T) {
 		signer.Record(Event{Kind: SignIn, Session: "of 0.5.0"}),
 		signer.Record(Event{Kind: SignIn, Session: "ended", SessionEnd: end}),
 		peer.Record(Event{Kind: SignOut, Session: "ended"}),
-		peer.Record(Event{Kind: SignIn, Session: "of the peer", SessionEnd: end}), peer.CopyFrom("signer", signer.Answer))
+		peer.Record(Event{Kind: SignIn, Session: "of the peer", SessionEnd: end}),
+		peer.CopyFrom("signer", signer.Answer))
 	signer = openLog(vfs.NewMem())
 	for _, expected := range []string{"", "open", "open"} {
 		sessions := ""

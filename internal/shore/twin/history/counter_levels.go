@@ -108,7 +108,8 @@ func (b *windowBuilder) followRise(series *seriesTotals, rise counterStep) {
 		track.countingRate = rise.getRate()
 	}
 	track.hasOrigin = track.hasOrigin || !isLarge && (!rise.isAbrupt || !track.hasRested)
-	track.isOutlier = isLarge && track.hasRisen && size > minOutlierFactor*max(track.lastRise.getSize(), track.maxBatchSize)
+	track.isOutlier = isLarge && track.hasRisen &&
+		size > minOutlierFactor*max(track.lastRise.getSize(), track.maxBatchSize)
 	if rise.isAbrupt && track.hasRested && !rise.isAcrossGap && !isSuspect && !track.isOutlier {
 		track.maxBatchSize = max(track.maxBatchSize, size)
 	}
