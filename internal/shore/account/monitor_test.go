@@ -354,3 +354,15 @@ func TestRestoreEndsTheSessionsWhoseSignOutsCanBeLost(t *testing.T) {
 		expect.Must(sessions.Verify(later))
 	}
 }
+
+// Nothing on an empty disk, or on a snapshot, tells that a sign-out has been lost.
+func TestSignOutOutlastsTheLossOfAllDisksWithoutARestore(t *testing.T) {
+	credential, log := pkitest.NewIssuer(t).Issue(pki.RoleTwin, "", "twin-1"), audit.NewMemoryLog()
+	user := &User{Name: "a", Groups: []string{"shift"}}
+	bearer, principal, err := NewSessions(newSettings(), credential, log).Start(user, 0)
+	expect.NoError(t, err, log.Record(audit.Event{Kind: audit.SignOut, Session: principal.Session}))
+	log = audit.NewMemoryLog()
+	expect.NoError(t, RecordEndedSessions(log, nil, Settings{OIDC: newSettings()}))
+	_, err = NewSessions(newSettings(), credential, log).Verify(bearer)
+	expect.Failure(t, err == nil, "the ended session is accepted again")
+}

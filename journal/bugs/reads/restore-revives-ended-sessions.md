@@ -12,4 +12,5 @@
 
 **Test.** `TestRestoreEndsTheSessionsWhoseSignOutsCanBeLost`.
 
-**Cost.** Users sign in again after a restore onto an empty disk. If all twins start empty without a restore, or from old snapshots of their disks, the lost sign-outs are still not replaced.
+**Cost.** Users sign in again after a restore onto an empty disk. If all twins start empty without a restore, or from old snapshots of their disks, the lost sign-outs are still not replaced
+(`TestSignOutOutlastsTheLossOfAllDisksWithoutARestore`). One twin's empty log proves no loss, since its peers can be down, and a snapshot looks like an intact disk.
