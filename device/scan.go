@@ -44,6 +44,12 @@ func (d *Device) SetTimesEstimated(isEstimated bool) {
 }
 
 func init() {
+	session.SetDeviceWithheld = func(device any, channel int, isWithheld bool) {
+		d := device.(*Device)
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.sender.SetWithheld(clock.Now(), channel, isWithheld)
+	}
 	session.SetDeviceSampledInOrder = func(device any, isInOrder bool) {
 		d := device.(*Device)
 		d.mutex.Lock()

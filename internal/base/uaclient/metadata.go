@@ -47,7 +47,12 @@ func (c *Client) runMetadataRead(ctx context.Context, r *metadataRead, findsProp
 	if findsProperties {
 		r.units, err = c.readUnits(ctx, listNodes(r.items))
 	} else {
-		r.units = mapSlice(r.previous, func(m metadata) nodeUnit { return m.nodeUnit })
+		r.units = mapSlice(r.previous, func(m metadata) nodeUnit {
+			if m.IsPending() { // There is nothing to confirm, and its Read may be what times out.
+				m.property = nil
+			}
+			return m.nodeUnit
+		})
 		err = c.readUnitProperties(ctx, r.units)
 	}
 	if err == nil {
@@ -84,6 +89,8 @@ func (c *Client) readFirstMetadata(ctx context.Context, items []*Item) error {
 	units, err := c.readUnits(ctx, listNodes(items))
 	if err != nil && !isRefusal(err) && !hasCode(err, ua.StatusBadTimeout) {
 		return err
+	} else if hasCode(err, ua.StatusBadTimeout) {
+		c.readUnitsInHalves(ctx, items, units, time.Now().Add(c.options.Timeout))
 	}
 	resumedTypes := c.types.Load().excludeTypes(func(t dataType) bool {
 		hash, isSaved := c.session.DefinitionHashes[t.node.String()]
@@ -103,6 +110,25 @@ func (c *Client) readFirstMetadata(ctx context.Context, items []*Item) error {
 		}
 	}
 	return nil
+}
+
+// readUnitsInHalves follows a Read of units, those of items, that was not answered. It replaces the units of each half
+// that is answered soon, and isolates the items that are slow alone.
+func (c *Client) readUnitsInHalves(ctx context.Context, items []*Item, units []nodeUnit, deadline time.Time) {
+	if len(items) == 1 {
+		c.isolateItems(items)
+		return
+	}
+	for _, bounds := range [][2]int{{0, len(items) / 2}, {len(items) / 2, len(items)}} {
+		if time.Now().After(deadline) {
+			return
+		}
+		readContext, cancel := context.WithTimeout(ctx, c.getSlowCheckDuration())
+		err := c.readUnitProperties(readContext, units[bounds[0]:bounds[1]])
+		if cancel(); err != nil {
+			c.readUnitsInHalves(ctx, items[bounds[0]:bounds[1]], units[bounds[0]:bounds[1]], deadline)
+		}
+	}
 }
 
 // recordMetadata copies the known units and definitions to the session, and reports whether that has changed it.
@@ -165,7 +191,7 @@ func (c *Client) finishMetadataCheck(check *metadataCheck) {
 // with its value usually returns with it.
 func (change *Change) needsMetadataRead() bool {
 	return change.Value.Status&metadataBits != 0 || change.followsLoss ||
-		change.endsBadStatus && change.Item.metadata.IsPending()
+		change.endsBadStatus && change.Item.metadata.IsPending() && change.Item.checkGroup == commonGroup
 }
 
 // describeChanges gives each change of the round its metadata, and removes its metadataBits. The server states only its

@@ -85,6 +85,15 @@ func (c *Client) isWaiting(r *round) bool {
 	})
 }
 
+// ListDeferredItems returns the items with changes that Receive has left out of their messages so far.
+func (c *Client) ListDeferredItems() map[*Item]bool {
+	items := map[*Item]bool{}
+	for _, d := range c.deferred {
+		items[d.Item] = true
+	}
+	return items
+}
+
 // findUnreleasedRound returns the first round of which Receive has not returned all changes, or nil.
 func (c *Client) findUnreleasedRound() *round {
 	if len(c.deferred) > 0 {

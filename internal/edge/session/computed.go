@@ -14,6 +14,9 @@ import (
 // maxPendingSampleCount limits the samples that wait for another input, in all outputs together, to about 100 MiB.
 const maxPendingSampleCount = 1 << 20
 
+// withheldWriteDelay covers the time for which a source assembles the scan of a sample that it has withheld.
+const withheldWriteDelay = time.Second
+
 // computedChannels writes the channels that have an expression. Each gets one sample per scan that samples any of its
 // inputs, at the time of the newest.
 type computedChannels struct {
@@ -424,6 +427,23 @@ func (s *Sender) SetSampledInOrder(isInOrder bool) { s.isSampledInOrder = isInOr
 // SetDeviceSampledInOrder calls SetSampledInOrder for a *device.Device. That package sets it, so that the built-in
 // sources reach the method and its public API does not.
 var SetDeviceSampledInOrder func(device any, isInOrder bool)
+
+// SetWithheld states whether the source has samples of channel that it cannot write yet. The results that need the
+// channel then wait, instead of holding its former value, and for withheldWriteDelay more.
+func (s *Sender) SetWithheld(now time.Duration, channel int, isWithheld bool) {
+	for position := range s.computed.outputs {
+		o := &s.computed.outputs[position]
+		if index, found := slices.BinarySearch(o.Inputs, channel); found && isWithheld {
+			o.inputs[index].withheldUntil = Never
+		} else if found {
+			o.inputs[index].withheldUntil = now + withheldWriteDelay
+			o.deadline = min(o.deadline, now+withheldWriteDelay)
+		}
+	}
+}
+
+// SetDeviceWithheld calls SetWithheld for a *device.Device, like SetDeviceSampledInOrder.
+var SetDeviceWithheld func(device any, channel int, isWithheld bool)
 
 // FlushComputed writes the results that wait for further inputs.
 func (s *Sender) FlushComputed(now time.Duration) { s.writeComputedRows(now, Never) }

@@ -57,6 +57,24 @@ func TestFirstLongDelayOfAnIrregularInputGivesNoWrongResult(t *testing.T) {
 	expect.Equal(t, "the wrong results after a delay", listWrongResults(8500), []string{})
 }
 
+func TestResultWaitsForAWithheldInputOrHasNoData(t *testing.T) {
+	for delay, expected := range map[time.Duration]string{
+		1500 * time.Millisecond: "700 good 4", time.Minute: "700 no_data",
+	} {
+		h := newComputingHarness(t, "a - b")
+		h.check(h.writeScan(inputSample{timeMs: 100, value: 9}, inputSample{timeMs: 100, channel: 1, value: 2}))
+		h.sender.SetWithheld(h.now, 1, true)
+		h.check(h.writeScan(inputSample{timeMs: 400, value: 9}, inputSample{timeMs: 700, value: 9}))
+		h.now += delay
+		h.sender.Poll(h.now)
+		h.sender.SetWithheld(h.now, 1, false)
+		h.check(h.writeScan(inputSample{timeMs: 600, channel: 1, value: 5}))
+		h.sender.FlushComputed(h.now)
+		results := h.listComputed(0)
+		expect.Equal(t, fmt.Sprint("whether ", results, " has ", expected), slices.Contains(results, expected), true)
+	}
+}
+
 func TestLateChangeDisputesHeldResults(t *testing.T) {
 	h := newComputingHarness(t, "a - b")
 	h.check(h.writeScan(inputSample{timeMs: 100, value: 9}, inputSample{timeMs: 100, channel: 1, value: 2}))

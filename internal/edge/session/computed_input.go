@@ -111,6 +111,8 @@ type computedInput struct {
 	// timeout limits the wait for an input that is in lockstep or late. It counts as late until lateUntil, and as
 	// arriving behind later samples of other inputs until disorderedUntil.
 	timeout, lateUntil, disorderedUntil time.Duration
+	// withheldUntil is Never while the source has a sample that it cannot write yet, and then the end of its wait.
+	withheldUntil time.Duration
 	// presence has a bit for each of the last scans, with the latest lowest, that says whether it had a sample in it.
 	presence uint8
 	// isSkipped means that a result has been decided without its next sample while it was in lockstep, and isMissing

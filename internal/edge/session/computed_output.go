@@ -205,6 +205,8 @@ func (o *computedOutput) findDeadline(input *computedInput, scan *inputScan) tim
 	case input.isOrderedWith(scan) && scan.first.source == orderedTime && len(input.pending) == 0 &&
 		input.isExpectedAt(scan.timeMs) && input.current.TimeMs < scan.timeMs && scan.nextMs == math.MaxInt64:
 		return arrivedAt + splitScanTimeout // The rest of the scan can follow.
+	case input.withheldUntil > arrivedAt && !input.isSettledAt(scan):
+		return min(input.withheldUntil, arrivedAt+input.timeout)
 	case input.isSettledAt(scan) || input.isMissing || input.isHeldBySource(scan):
 		return 0
 	case o.late != nil: // It can be the first of a batch.
@@ -308,7 +310,7 @@ func (o *computedOutput) findMaxQuality(input *computedInput, scan *inputScan) s
 	case input.isMember:
 		return schema.Good
 	case input.isMissing || input.current.TimeMs > scan.timeMs || input.precedesDowntime(scan),
-		o.late == nil && o.isInterrupted(input, scan):
+		o.late == nil && o.isInterrupted(input, scan), !isSettled && input.withheldUntil == Never:
 		return schema.NoData
 	case isSettled && (len(input.pending) == 0 || input.pending[0].Quality != schema.Held):
 		return schema.Good

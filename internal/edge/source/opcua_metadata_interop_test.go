@@ -168,3 +168,13 @@ func TestUnitThatTimesOutMakesOnlyItsOwnValuesFaults(t *testing.T) {
 		expect.Equal(t, "whether another tag has a fault", r.hasSample(fmt.Sprint("b", index), "sensor_fault"), false)
 	}
 }
+
+func TestUnitThatTimesOutAtTheStartMakesOnlyItsOwnValuesFaults(t *testing.T) {
+	options, _ := startFaultyOPCUAServer(t, `{"name": "a", "value": 1, "unit": "kilowatt"}`,
+		`{"name": "b", "value": 2, "unit": "kilowatt", "unitReadDelayMs": 600000}`,
+		`{"name": "c", "value": 3, "unit": "kilowatt"}`)
+	r, _ := startSource(t, options, ",unit\na,1,1,low,kW\nb,1,1,low,kW\nc,1,1,low,kW")
+	for name, expected := range map[string]string{"a": "1", "b": "sensor_fault", "c": "3"} {
+		r.waitForValue(t, name, expected)
+	}
+}

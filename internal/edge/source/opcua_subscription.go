@@ -31,6 +31,8 @@ type opcuaSubscription struct {
 	channelsByItem map[*uaclient.Item][]int
 	// variables holds the last value of each such node.
 	variables map[*uaclient.Item]uaclient.Change
+	// withheld holds the channels that have a change which waits for a slow check.
+	withheld map[int]bool
 	// hasRepeatedSampling means that the server has each item's requestedInterval in this connection.
 	hasRepeatedSampling bool
 }
@@ -46,6 +48,7 @@ func (a *opcuaAdapter) runSubscription(ctx context.Context, writer *rowWriter) e
 		return err
 	}
 	defer writer.noteStampings()
+	defer s.setWithheld(nil)
 	defer s.commitAll(ctx)
 	writer.reportConnected()
 	readContext, stopReader := context.WithCancel(ctx)
@@ -62,6 +65,7 @@ func (a *opcuaAdapter) runSubscription(ctx context.Context, writer *rowWriter) e
 	var commit opcuaCommit
 	for retryAt := time.Now().Add(itemRetryInterval); ; {
 		messages, receiveErr := s.client.Receive(ctx)
+		s.setWithheld(s.client.ListDeferredItems())
 		for _, reader := range readers {
 			receiveErr = cmp.Or(s.state.handleRead(reader.takeResult(s.state)), receiveErr)
 		}
@@ -93,6 +97,24 @@ func (a *opcuaAdapter) reportLosses(writer *rowWriter) (hasLoss bool) {
 			"loss_count", count)
 	}
 	return count > 0
+}
+
+// setWithheld keeps computed channels from holding the former values of items. It repeats that in each round, because a
+// change of the channel list resets it.
+func (s *opcuaSubscription) setWithheld(items map[*uaclient.Item]bool) {
+	previous, sink := s.withheld, s.state.writer.sink
+	s.withheld = map[int]bool{}
+	for item := range items {
+		for _, channel := range s.channelsByItem[item] {
+			s.withheld[channel] = true
+			sink.SetWithheld(channel, true)
+		}
+	}
+	for channel := range previous {
+		if !s.withheld[channel] {
+			sink.SetWithheld(channel, false)
+		}
+	}
 }
 
 // handleMessages decodes all messages before it passes on any, so that no request interrupts a backlog.

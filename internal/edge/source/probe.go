@@ -257,6 +257,8 @@ func (discardSink) SkipSample(int, schema.Quality, schema.Value) {}
 
 func (discardSink) AddSourceLosses(uint64) {}
 
+func (discardSink) SetWithheld(int, bool) {}
+
 func (discardSink) SetTimesEstimated(bool) {}
 
 func (discardSink) SetResolutionAdvice(time.Duration, uint64) {}

@@ -111,6 +111,10 @@ func (s *deviceSink) SkipSample(channel int, quality schema.Quality, value schem
 	session.SkipDeviceSample(s.Device, channel, quality, value)
 }
 
+func (s *deviceSink) SetWithheld(channel int, isWithheld bool) {
+	session.SetDeviceWithheld(s.Device, channel, isWithheld)
+}
+
 func (s *deviceSink) GetTimestampMs(timeMs int64) int64 {
 	return s.GetTimestamp(s.start.Add(time.UnixMilli(timeMs).Sub(s.startTimestamp))).UnixMilli()
 }

@@ -58,6 +58,8 @@ type Sink interface {
 	SetSourceError(err error)
 	// SkipSample is that of session.Sender.
 	SkipSample(channel int, quality schema.Quality, value schema.Value)
+	// SetWithheld is that of session.Sender.
+	SetWithheld(channel int, isWithheld bool)
 	// AddSourceLosses is that of device.Device.
 	AddSourceLosses(count uint64)
 	// SetResolutionAdvice receives what a time resolution would save, or zeros unless that is most of the payload.

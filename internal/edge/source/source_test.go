@@ -73,6 +73,8 @@ func (r *Recorder) WaitUntilDurable(context.Context) error { return nil }
 
 func (r *Recorder) SetTimesEstimated(bool) {}
 
+func (r *Recorder) SetWithheld(int, bool) {}
+
 func (r *Recorder) HasEarlierSample(int, int64, time.Duration, schema.Quality, schema.Value) bool {
 	return false
 }
