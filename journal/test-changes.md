@@ -786,7 +786,7 @@ verdict rests on the diff alone. The reviewer wrote the one correction, which ha
 
 ## Changes after 52f002d1
 
-An independent, model-made review covered each commit up to 72883a04 that rewrites lines of a test, the checker, the harness or CI. "By reading" means that the
+An independent, model-made review covered each commit up to 699831b0 that rewrites lines of a test, the checker, the harness or CI. "By reading" means that the
 verdict rests on the diff alone. The reviewer wrote the corrections, which have had no second review. Each only adds a check.
 
 ### Weaker
@@ -822,7 +822,9 @@ verdict rests on the diff alone. The reviewer wrote the corrections, which have 
 | 7f1b7a63 | The test of a unit that times out has eight other tags, and the default timeout instead of 2 s. | Too lenient: the others could wait for it. | Stricter, by reading: they must arrive before the timeout, and have no fault. |
 | e679d26b, 0f2348d5 | Tests follow new signatures, and a list gains a seed. | No. | As strict, by reading. |
 | ae3b77cf | Three of the corrections above. | | Stricter. |
-| af8f454d, 7d82f800 | Lines are wrapped. | No. | As strict, by reading. |
+| 8e9baceb | `TestBlockedSiteDelaysNoOtherSite` blocks `Apply` only once each node has applied an entry of that site. | Yes: a leader that blocked earlier could not copy the new site to a follower, so the set-up timed out under load. | As strict: `Apply` must still block on all three nodes, and the check is the same. A planted pool of workers that the sites share fails it. It passed 200 times on a loaded machine. |
+| 896b6279 | The expected failure of a session whose signer is down uses a peer, instead of a signer without its file. The mock provider gains faults that are off by default. | Yes: a signer without its file is another case, which is now fixed. | As strict, by reading: it has the same symptom, and the former case is `TestSessionWhoseFileIsLostEndsOnceItsUserCanSignInAgain`. |
+| af8f454d, 7d82f800, d27f238f | Lines are wrapped. | No. | As strict, by reading. |
 
 ### Tests of fixes
 
