@@ -34,8 +34,7 @@ type Status struct {
 	TimestampsRefused uint64
 	// Readings counts written samples, and Corrections the live ones that prediction did not cover.
 	Readings, Corrections uint64
-	// Keyframes counts live segments. Rejections counts the segments that shore could not decode, or that were too
-	// large for the link.
+	// Keyframes counts live segments, and Rejections the segments that shore could not decode.
 	Keyframes, Rejections uint64
 	// GatewaySwitches counts the times that the device left a gateway that was silent or did not reach shore.
 	GatewaySwitches uint64

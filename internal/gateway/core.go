@@ -99,8 +99,6 @@ type Core struct {
 	backfillProgress                                     progressMeter
 	isLinkUp                                             bool
 	buffer                                               []byte
-	// nominalTime is when no lane was last degraded.
-	nominalTime time.Duration
 }
 
 // NewCore returns a Core without connections.
@@ -284,7 +282,6 @@ func (c *Core) Tick(now time.Duration) {
 	}
 	if now-c.allocationTime >= allocationInterval && c.isLinkUp {
 		c.allocationTime = now
-		c.abandonLateFrames(now)
 		c.reallocate(now)
 		c.grantBackfill(now)
 	}

@@ -51,8 +51,6 @@ type device struct {
 	// ping is the last one, which arrived at pingTime.
 	ping     lan.Ping
 	pingTime time.Duration
-	// isUnguarded means that its last directive has no guard. It is false before the first.
-	isUnguarded bool
 	// sharingStartTime is when the device's frames may share checksums again after a rejection.
 	sharingStartTime time.Duration
 }
@@ -194,10 +192,6 @@ func (d *device) closeSegments() {
 // HandleRejection implements send.FlowHandler. The flow discards frames until the device closes it.
 func (d *device) HandleRejection(flow *send.Flow) {
 	d.sharingStartTime = d.heardTime + sharingBackoff
-	d.sendRejection(flow)
-}
-
-func (d *device) sendRejection(flow *send.Flow) {
 	for _, item := range d.segments {
 		if item.flow == flow {
 			d.send(&lan.Reject{Segment: item.number})
@@ -206,10 +200,7 @@ func (d *device) sendRejection(flow *send.Flow) {
 }
 
 // HandleDirective implements send.FlowHandler.
-func (d *device) HandleDirective(payload []byte) {
-	d.isUnguarded = isUnguarded(payload)
-	d.send(&lan.Directive{Payload: payload})
-}
+func (d *device) HandleDirective(payload []byte) { d.send(&lan.Directive{Payload: payload}) }
 
 func (d *device) send(message lan.Message) {
 	d.core.buffer = lan.Append(d.core.buffer[:0], message)

@@ -63,8 +63,6 @@ type testLane struct {
 	unsaved                 []lan.Frame
 	// addedSize is added to the size of each row.
 	addedSize float64
-	// isRejected lasts until restartSegment.
-	isRejected bool
 }
 
 func (d *testDevice) handleHeartbeat(message *lan.Heartbeat) {
@@ -103,26 +101,12 @@ func (d *testDevice) writeRow(now time.Duration, sampleBits float64) {
 func (d *testDevice) sendFrames(now time.Duration) (hasSent bool) {
 	for priority := range d.lanes {
 		item := &d.lanes[priority]
-		if item.isRejected {
-			d.restartSegment(now, priority)
-		}
 		if len(item.rows) > 0 && (item.requestedSpan > 0 || !d.heartbeat.Allocations[priority].WaitsForRequest) {
 			d.sendFrame(now, priority)
 			hasSent = true
 		}
 	}
 	return hasSent
-}
-
-// restartSegment drops the lane's unsaved rows. Its keyframe will have 38 more bytes, and 2 for each channel.
-func (d *testDevice) restartSegment(now time.Duration, priority int) {
-	item := &d.lanes[priority]
-	d.core.HandleMessage(now, d.id, &lan.Close{Segment: item.segment})
-	*item = testLane{
-		segment: item.segment + schema.PriorityCount, shoreTime: item.shoreTime, addedSize: item.addedSize,
-		requestedSpan: item.requestedSpan, sentTime: now - d.heartbeat.Allocations[priority].MaxInterval,
-		carry: 38 + 2*float64(testHello.ChannelCounts[priority]),
-	}
 }
 
 func (d *testDevice) sendFrame(now time.Duration, priority int) {

@@ -86,8 +86,6 @@ func (o testOutput) SendDevice(id ConnectionID, data []byte) {
 			}
 		}
 		d.handleHeartbeat(message)
-	case *lan.Reject:
-		d.lanes[(message.Segment-1)%schema.PriorityCount].isRejected = true
 	case *lan.Refuse:
 		d.refusal = message.Reason
 	}

@@ -4,8 +4,8 @@ All data is simulated.
 
 ## The problem
 
-An encoded frame cannot be changed, and precedes all newer ones of its class. [An import](../bugs/link/limit-low-import-makes-normal-stale.md) put 40 s of
-the link into one lane's frames. A cut to a small backup leaves 20 s of it in the frames of all lanes.
+An encoded frame cannot be changed, and precedes all newer ones of its class. An import of 5,000 rows (`limit-low-import-makes-normal-stale`) put tens of seconds of
+the link into one lane's frames, and made the other devices stale for 11 to 29 s. This is still open. A cut to a small backup leaves 20 s of it in the frames of all lanes.
 
 ## Options
 
@@ -13,23 +13,20 @@ the link into one lane's frames. A cut to a small backup leaves 20 s of it in th
 | --- | --- |
 | A request limits the frame's bytes | Not built. It needs a new field, and misses devices of 0.5.0, a full buffer, and `high` while that sends each row at once. The device's estimate for exact channels is 0 before their first frames. The rest of the import would stay the oldest rows, which the order of deadlines serves first. |
 | A large frame waits in a queue of its own, behind all others | Not built. The lane stays stale until its device gives up after 30 s, and the bytes that were sent meanwhile are wasted. |
-| **The gateway rejects the segment** | Chosen. It knows the real bytes and the real rate, and every released device already answers a rejection with its latest samples and backfill. |
+| The gateway rejects the segment | Built in 35653c1e, narrowed in 8cae9aa4 and 090235e2, and removed by the commit "Stop abandoning late frames". It knows the real bytes and the real rate, and every released device already answers a rejection with its latest samples and backfill. |
 
-A segment is rejected if its waiting frames alone take more than the lag limit on the link. A lane that would not fit at any step is shed too, or it would be
-rejected again and again, and never count as overdue. No segment is rejected for less than the largest likely keyframe, 12 bytes per channel and 160, since its
-successor could be rejected for ever.
-
-Two broader versions were wrong:
+With it, the other devices were stale for 0 to 0.3 s in imports into `low` and `high`. But each version had a fault:
 
 | Version | Fault |
 | --- | --- |
-| From half of the limit on, and every such lane is shed | One that takes over half of the link stayed shed for seconds after a pause, since restoration is gradual. |
-| On any site, and also smaller segments while the whole queue is late | [It hid crossings](../bugs/link/fixes-abandoned-frames-hide-crossing.md), because backfill does not run in an overload. |
+| From half of the lag limit on, and every such lane is shed | One that takes over half of the link stayed shed for seconds after a pause, since restoration is gradual. |
+| The same, and shed only if it fits at no step | [It hid guard crossings](../bugs/link/fixes-abandoned-frames-hide-crossing.md), because backfill does not run in an overload. |
+| From the whole limit on, for a device without guards, on a site with spare capacity | It hid the trips of exact channels, whose rules have no guards, when an overload began with the burst. |
 
-So the frames stay if the device has a guard, or if backfill may not follow at once. Such an import still holds up the others for up to 30 s
-(`TestImportOfAGuardedDeviceKeepsTheOthersFresh`). To end that, the device would have to encode the rejected rows again, decimated, from its spool. That was not built.
+The gateway cannot know which events a frame holds, nor whether backfill will follow, and a stale value is better than a missed alarm. A fix has to be in the device:
+it would encode the rejected rows again from its spool, decimated. That was not built, and would not help an import of exact channels, whose every change is an event.
 
-## What it does not fix
+## A cut to a small backup
 
 `TestCutToASmallBackupKeepsNormalAndLowFresh` has 47 kB of frames in 200 lanes, 235 bytes each, and `high` leaves them about 3 kB/s. Rejecting all of them was tried:
 

@@ -35,8 +35,8 @@ of delay and 1% loss. Lag is the worst of any `high` stream.
 | --- | --- | --- |
 | `TestRedialsOfAStandbyExceedTheRateByAtMostOneHandshake` | After a restart of all twins, both gateways dial at once: 70 kbps for 10 s on a link of 64 with 600 ms each way. | [A larger debt of the pacer](../bugs/link/standby-exceeds-link-rate.md) gained 1 kbps. |
 | `TestRolloutOfAHighBoundBlindsNobodyOnALongRoundTrip` | A changed lane waits for shore to accept its list. | [Sending at once](../decisions/revisions.md#blind-time-of-a-changed-bound) got keyframes rejected, and was blind for as long. |
-| `TestImportOfAGuardedDeviceKeepsTheOthersFresh` | Its frames precede those of the other devices. | [Rejecting them](../decisions/late-frames.md) hid crossings. |
-| `TestCutToASmallBackupKeepsNormalAndLowFresh` | Frames that were encoded for the primary link precede all newer ones. `normal` and `low` lag by 28 s, against under 10 s on a site that stays on the backup. | [New segments](../decisions/late-frames.md#what-it-does-not-fix) gave 21.5 s. Their keyframes alone exceed what the link carries in time. |
+| `TestImportOfOneDeviceKeepsTheOthersFresh` | An import's frames precede those of the other devices. | [Rejecting them](../decisions/late-frames.md) kept the others fresh, but hid alarms, and was undone. |
+| `TestCutToASmallBackupKeepsNormalAndLowFresh` | Frames that were encoded for the primary link precede all newer ones. `normal` and `low` lag by 28 s, against under 10 s on a site that stays on the backup. | [New segments](../decisions/late-frames.md#a-cut-to-a-small-backup) gave 21.5 s. Their keyframes alone exceed what the link carries in time. |
 
 ## Checked by a run
 

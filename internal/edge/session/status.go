@@ -16,7 +16,7 @@ const statusInterval = time.Second
 type Counters struct {
 	// ReadingCount counts written samples, and CorrectionCount the live ones that were not suppressed.
 	ReadingCount, CorrectionCount uint64
-	// KeyframeCount counts live segments, and RejectionCount the segments that shore or the gateway rejected.
+	// KeyframeCount counts live segments, and RejectionCount the segments that shore rejected.
 	KeyframeCount, RejectionCount uint64
 	// InterruptionCount counts the times that a lane left rows to backfill because shore was unreachable.
 	InterruptionCount uint64

@@ -32,8 +32,6 @@ type Lane struct {
 	AllowsDecimation bool
 	// IsTrainingSource keeps a lane of Normal or Low at its nominal bounds while widening the others is enough.
 	IsTrainingSource bool
-	// IsOversized means that the lane's frames were abandoned as too large for the link. Allocate clears it.
-	IsOversized bool
 	// SharedSize is the bytes that the link saves of each frame, from MinSharingInterval on.
 	SharedSize float64
 	// Rank, from 0 to below 1, is the lane's place in each stage of Input.ShoreLoad. It must be spread evenly over the
@@ -163,7 +161,6 @@ func (a *Allocator) GetInitialResult() Result { return a.Allocate(0, &Input{Rate
 func (a *Allocator) Allocate(now time.Duration, input *Input) Result {
 	p := newPlan(now, a, input)
 	p.followShoreLoad()
-	p.shedOversizedLanes()
 	p.adoptSteps()
 	p.narrowTrainingSources()
 	if p.degrade() {

@@ -66,19 +66,11 @@ func (p *plan) canAffordParity() bool {
 // getCheapestRate returns the bytes per second of the lanes of priority at their cheapest steps without shedding.
 func (p *plan) getCheapestRate(priority schema.Priority) (rate float64) {
 	for _, lane := range p.input.Lanes[priority] {
-		rate += p.getRate(priority, lane, p.getCheapestStep(priority, lane))
+		widened := lan.Step{Level: lane.Report.TopLevel}
+		decimated := lan.Step{Level: widened.Level, Decimated: lane.AllowsDecimation}
+		rate += min(p.getRate(priority, lane, widened), p.getRate(priority, lane, decimated))
 	}
 	return rate
-}
-
-// getCheapestStep never returns a shed one.
-func (p *plan) getCheapestStep(priority schema.Priority, lane *Lane) lan.Step {
-	widened := lan.Step{Level: lane.Report.TopLevel}
-	decimated := lan.Step{Level: widened.Level, Decimated: lane.AllowsDecimation}
-	if p.getRate(priority, lane, decimated) < p.getRate(priority, lane, widened) {
-		return decimated
-	}
-	return widened
 }
 
 // getReservedCopyCount rounds copyRate to whole copies. The link sends further ones while it is idle.

@@ -97,22 +97,6 @@ func (p *plan) isOverdue(last schema.Priority) bool {
 	return false
 }
 
-// shedOversizedLanes sheds those that would not fit at any step. It needs no trigger, because the frames that would
-// have made them overdue have been abandoned.
-func (p *plan) shedOversizedLanes() {
-	for priority := range schema.Priority(schema.PriorityCount) {
-		for _, lane := range p.input.Lanes[priority] {
-			if lane.IsOversized &&
-				!p.canTakeTurn(priority, change{lane: lane, step: p.getCheapestStep(priority, lane)}) {
-				step := lane.Step
-				step.Shed = true
-				p.applyChange(priority, change{lane: lane, step: step}, p.getShortageReason())
-			}
-			lane.IsOversized = false
-		}
-	}
-}
-
 // narrowTrainingSources restores the lanes that were widened before they became training sources.
 func (p *plan) narrowTrainingSources() {
 	if p.hasReached(widenSources) {

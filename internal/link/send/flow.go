@@ -122,26 +122,6 @@ func (f *Flow) GetNextSequence() uint64 { return f.firstSequence + f.writtenCoun
 // GetFirstUnsaved returns the end of the prefix that is committed and that the twin verified.
 func (f *Flow) GetFirstUnsaved() uint64 { return f.firstSequence + max(f.savedCount, 1) - 1 }
 
-// GetBacklog returns the bytes of the flow that wait for their first transmission, or whose block is lost.
-func (f *Flow) GetBacklog() int {
-	if f.isStopped {
-		return 0
-	}
-	size := f.unsavedBytes
-	for _, item := range f.unsaved {
-		if item.block.phase != phaseLost || item.block.isCommitted {
-			size -= item.size
-		}
-	}
-	return size
-}
-
-// Abandon has the effect of a rejection, without calling the FlowHandler.
-func (f *Flow) Abandon() {
-	f.stop()
-	f.queue.dropStoppedMessages()
-}
-
 // Close drops the flow's unsent payloads and stops the repair of the others.
 func (f *Flow) Close() {
 	if !f.isClosed {
