@@ -98,14 +98,15 @@ func TestNewGatewayKeepsTheBudgetWithoutATotal(t *testing.T) {
 		s.addGateway(schema.DefaultLagLimits(), 1)
 		sender := s.cores[0].sender
 		sender.AssumeUsage("satellite", protocol.LinkUsage{DayBytes: usedBytes}, 0)
-		expect.Equal(t, "permit", sender.TakeDialPermit(s.now, 0), usedBytes < budget)
 		s.run(time.Hour)
-		if spentBytes := sender.GetUsage("satellite").DayBytes - usedBytes; spentBytes > (budget-usedBytes)/2 {
-			t.Errorf("%d bytes follow %d, expected at most half of the rest of %d", spentBytes, usedBytes, budget)
+		// A new connection is probed for 3 s without a ration.
+		maxBytes := max((budget-usedBytes)/2, 15_000)
+		if spentBytes := sender.GetUsage("satellite").DayBytes - usedBytes; spentBytes > maxBytes {
+			t.Errorf("%d bytes follow %d, expected at most %d", spentBytes, usedBytes, maxBytes)
 		}
 		sender.AssumeUsage("satellite", protocol.LinkUsage{DayBytes: usedBytes}, 24*time.Hour.Milliseconds())
 		s.run(TickInterval)
-		expect.Equal(t, "permit on the next day", sender.TakeDialPermit(s.now, 1), true)
+		expect.Equal(t, "bytes of the next day are few", sender.GetUsage("satellite").DayBytes < 1000, true)
 	}
 }
 
@@ -131,4 +132,19 @@ func TestRestartedGatewayKnowsItsUsage(t *testing.T) {
 			expect.Equal(t, "bytes of the month", usage.MonthBytes, expectedBytes)
 		}
 	}
+}
+
+// The wall clock can be in an earlier day than cluster time, which only a handshake brings.
+func TestGatewayWithAnExhaustedStoredTotalStillDials(t *testing.T) {
+	sender := send.NewSender(send.SenderOptions{RateKbps: 1000, LagLimits: schema.DefaultLagLimits()})
+	sender.SetLinks([]send.LinkOptions{{Name: "lte", RateKbps: 1000, DailyBudget: 300_000}})
+	sender.AssignPath(0, "lte", "twin-1")
+	sender.AssumeUsage("lte", protocol.LinkUsage{DayBytes: 300_000}, 0)
+	var dialTimes []time.Duration
+	for now := time.Second; now < 2*time.Hour; now += time.Second {
+		if sender.Poll(now, func(int, []byte) {}); now > 2*time.Second && sender.TakeDialPermit(now, 0) {
+			dialTimes = append(dialTimes, now)
+		}
+	}
+	expect.Equal(t, "handshakes", dialTimes, []time.Duration{3 * time.Second, time.Hour + 3*time.Second})
 }

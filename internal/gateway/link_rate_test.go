@@ -90,3 +90,14 @@ func TestRedialsOfAStandbyExceedTheRateByAtMostOneHandshake(t *testing.T) {
 	}
 	expect.Failure(t, permitCount > 1, "the standby starts %d handshakes at once on a full link", permitCount)
 }
+
+func TestUnansweredHandshakeOfAStandbyPassesItsTurnOn(t *testing.T) {
+	sender := send.NewSender(send.SenderOptions{RateKbps: fullLinkKbps, LagLimits: schema.DefaultLagLimits()})
+	sender.AssignPath(0, protocol.DefaultLinkName, "twin-1")
+	sender.AssignPath(1, protocol.DefaultLinkName, "twin-2")
+	expect.Equal(t, "first permit", sender.TakeDialPermit(time.Second, 0), true)
+	now := time.Second + firstAnswerTimeout
+	expect.Equal(t, "permit during the turn", sender.TakeDialPermit(now, 1), false)
+	sender.EndDialTurn(now, 0)
+	expect.Equal(t, "permit after the turn", sender.TakeDialPermit(now, 1), true)
+}

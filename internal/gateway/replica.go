@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"twinsync.example/twinsync/internal/base/clock"
@@ -18,6 +19,8 @@ const (
 	redialCheckInterval = 250 * time.Millisecond
 	// dialTimeout covers a handshake of three round trips with a few losses.
 	dialTimeout = 8 * time.Second
+	// firstAnswerTimeout exceeds the round trip of a satellite link.
+	firstAnswerTimeout = 1500 * time.Millisecond
 	// maxRefusalBackoff limits the pause between dials to a replica that ends each session at once.
 	maxRefusalBackoff = 16 * time.Second
 	// timeReportCount is how often a new session carries the gateway's time, since a datagram may be lost.
@@ -194,8 +197,15 @@ func (s *replicaSession) dial(ctx context.Context, ticks <-chan time.Time) {
 	defer cancel()
 	g.mutex.Lock()
 	dialed, options := s.route, g.getDialOptions(s.route)
-	options.IsBackground = g.core.isLinkUp
+	options.IsBackground, options.IsAnswered = g.core.isLinkUp, &atomic.Bool{}
 	g.mutex.Unlock()
+	defer time.AfterFunc(firstAnswerTimeout, func() {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		if ctx.Err() == nil && !options.IsAnswered.Load() {
+			g.core.sender.EndDialTurn(clock.Now(), s.index)
+		}
+	}).Stop()
 	g.workers.Go(func() {
 		for dialContext.Err() == nil {
 			select {

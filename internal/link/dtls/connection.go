@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -81,6 +82,8 @@ type DialOptions struct {
 	DSCP int
 	// Counters may be nil.
 	Counters *ByteCounters
+	// IsAnswered, unless it is nil, is set by the replica's first datagram.
+	IsAnswered *atomic.Bool
 }
 
 // Dial completes a handshake with a replica. Each call uses a new source port, because a listener
@@ -108,7 +111,7 @@ func Dial(
 	if err != nil {
 		return nil, fmt.Errorf("dial replica %q: %w", replica.Name, err)
 	}
-	counting := newCountingSocket(socket, address, dialOptions.Counters)
+	counting := newCountingSocket(socket, address, dialOptions)
 	session, err := dtls.Client(counting, address, options...)
 	if err != nil {
 		_ = socket.Close()

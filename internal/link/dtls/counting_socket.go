@@ -24,13 +24,17 @@ type countingSocket struct {
 	counters        *ByteCounters
 	extraHeaderSize int64
 	// isEstablished means that the handshake has succeeded, and isAnswered that the replica has sent a part of it.
-	isEstablished, isAnswered atomic.Bool
+	isEstablished atomic.Bool
+	isAnswered    *atomic.Bool
 	// hasCloseRequest means that the session has called Close.
 	hasCloseRequest atomic.Bool
 }
 
-func newCountingSocket(socket net.PacketConn, peer *net.UDPAddr, counters *ByteCounters) *countingSocket {
-	s := &countingSocket{PacketConn: socket, counters: cmp.Or(counters, &ByteCounters{})}
+func newCountingSocket(socket net.PacketConn, peer *net.UDPAddr, options DialOptions) *countingSocket {
+	s := &countingSocket{
+		PacketConn: socket, counters: cmp.Or(options.Counters, &ByteCounters{}),
+		isAnswered: cmp.Or(options.IsAnswered, &atomic.Bool{}),
+	}
 	if peer.IP.To4() == nil {
 		s.extraHeaderSize = ipv6ExtraSize
 	}

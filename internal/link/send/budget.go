@@ -30,6 +30,8 @@ const (
 	greetingTime = 3 * time.Second
 	// totalTimeout is how long after its start a gateway waits for a link without a budget to bring a total.
 	totalTimeout = 10 * time.Second
+	// totalDialInterval is the longest that a gateway without a total goes without a handshake.
+	totalDialInterval = time.Hour
 	// byteRateMemory is the time constant of protocol.LinkStatus.ByteRate.
 	byteRateMemory = 20 * time.Second
 	// typicalAckSize counts from the IP header inward.
@@ -135,16 +137,19 @@ func (s *Sender) updateUsage(now time.Duration, u *uplink) {
 		m.freeBlindTime = u.getTotalAge(now)
 	}
 	wasExhausted := m.isExhausted
-	m.isExhausted = u.isBudgetSpent()
+	m.isExhausted = m.isKnown && slices.ContainsFunc(u.listBudgetPeriods(), func(period protocol.BudgetPeriod) bool {
+		return period.GetRemainingBytes() <= 0
+	})
 	if wasExhausted && !m.isExhausted {
 		u.condition, u.changeTime, u.failureTime = linkFailed, now, now
 	}
 }
 
-func (u *uplink) isBudgetSpent() bool {
-	return slices.ContainsFunc(u.listBudgetPeriods(), func(period protocol.BudgetPeriod) bool {
-		return period.GetRemainingBytes() <= 0
-	})
+// mayDialForTotal permits a handshake beyond the ration while that rests on AssumeUsage, whose wall clock can be in an
+// earlier period than shore: the first of each path, and then one in each totalDialInterval.
+func (u *uplink) mayDialForTotal(now time.Duration, item *path) bool {
+	isRecent := func(other *path) bool { return now-other.dialTime < totalDialInterval }
+	return !u.meter.isKnown && (item.dialTime == 0 || !slices.ContainsFunc(u.paths, isRecent))
 }
 
 // GetUsage returns the site's bytes on the link with linkName, as far as this gateway knows them.

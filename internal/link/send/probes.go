@@ -182,7 +182,7 @@ func (s *Sender) TakeDialPermit(now time.Duration, index int) bool {
 
 // takeBudgetPermit makes handshakes, which cost as much as 20 probes, rare on a link that is idle or has long failed.
 func (u *uplink) takeBudgetPermit(now time.Duration, item *path) bool {
-	if u.isBudgetSpent() || !u.hasRation(now) || u.awaitsTotal(now) {
+	if u.meter.isExhausted || !u.hasRation(now) && !u.mayDialForTotal(now, item) || u.awaitsTotal(now) {
 		return false
 	}
 	if item.dialTime > 0 && item.progressTime < item.dialTime {

@@ -41,3 +41,11 @@ func (u *uplink) hasTurn(now time.Duration) bool {
 func (u *uplink) mayProbeMTU(now time.Duration) bool {
 	return u.hasTurn(now) && !slices.ContainsFunc(u.paths, func(item *path) bool { return item.isDialDeferred })
 }
+
+// EndDialTurn reports that the replica of the path with index has not answered its handshake, which has then cost
+// little. A turn that the handshake holds passes to the next replica.
+func (s *Sender) EndDialTurn(now time.Duration, index int) {
+	if item := s.paths[index]; item.uplink != nil && item.uplink.turn.startTime == item.dialTime {
+		item.uplink.turn.endTime = min(item.uplink.turn.endTime, now)
+	}
+}
