@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"math"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -109,9 +110,25 @@ func TestReadLeavesANodeThatLacksASite(t *testing.T) {
 		c.AddDevice(site, "wtg1", slowChannel)
 	}
 	c.Nodes[0].SetMode("holm", apitest.Isolated)
-	// This is the call behind get_values, with a hedge delay that no busy machine exceeds.
-	startInterpreter(t, "python3", ".", c.ListURLs()).
-		expect(`len(twins._pool.call("GetValues", {"streams": ["*/*/x"]}, 20)["values"])`, "2")
+	p := startInterpreter(t, "python3", ".", c.ListURLs())
+	var reply string
+	expect.WaitUntil(t, func() bool {
+		reply = p.evaluate(`len(twins.get_values("*/*/x"))`)
+		return reply == "2"
+	}, func() string { return "the last result is " + reply })
+}
+
+func TestPartialReplyWaitsForNoOtherNode(t *testing.T) {
+	t.Parallel()
+	c := apitest.NewFleet(t, 1, map[string][]int{apitest.Site: {0}, "holm": {0}})
+	c.AddDevice(apitest.Site, "wtg1", slowChannel)
+	c.Nodes[0].SetMode("holm", apitest.Isolated)
+	silent := expect.Must(net.Listen("tcp", "127.0.0.1:0")) // The kernel accepts, and nothing responds.
+	defer func() { _ = silent.Close() }()
+	// A wait for that node would outlast the interpreter.
+	startInterpreter(t, "python3", ".", append(c.ListURLs(), "http://"+silent.Addr().String())).
+		expect(`setattr(twins._pool, "_timeout_s", 900) or `+
+			`len(twins._pool.call("GetValues", {"streams": ["*/*/x"]}, 900)["unavailableSites"])`, "1")
 }
 
 func TestStreamThatBreaksBetweenTwoMessagesIsAnError(t *testing.T) {

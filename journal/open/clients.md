@@ -11,4 +11,4 @@
 | Timed-out reads sustained an overload at 30 sites. | Not run again. |
 | A mismatched page token gives HTTP 500. | Not reproduced: tokens of `GetHistory` and `GetWindows`, each sent to both and to `ListAnnouncements` with other patterns and ranges, gave a page or `invalid_argument`. |
 | Python's `read_history` waits up to 10 s for a silent twin. | That is its limit for a query, whose duration says nothing about the node. It then continues on another. |
-| A query of over 5 s keeps a cut-off twin's partial reply. | [Fixed](../bugs/reads/client-slow-read-across-sites-stays-on-cut-off-twin.md) for Go. Python gives the other twins as long as the first took, and 10 s; after that it raises `PartialError`. |
+| A query of over 5 s keeps a cut-off twin's partial reply. | [Fixed](../bugs/reads/client-slow-read-across-sites-stays-on-cut-off-twin.md) for Go. Python raises `PartialError` at once, and sends later calls to a twin that has more. |

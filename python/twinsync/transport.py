@@ -11,14 +11,14 @@ import urllib.parse
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from .errors import Message, UnavailableError, convert_error
+from .errors import ApiError, Message, UnavailableError, convert_error
 from .values import read_clock
 
 # A node with a quorum answers, or sends a heartbeat, within this time and two round trips.
 SILENCE_TIMEOUT_S = 0.3
 CONNECT_TIMEOUT_S = 2.0
 READ_SIZE = 1 << 16
-# After no node had a reply with every site, a call takes the first partial one for this long.
+# This spaces the searches for a node that serves a site which another lacks.
 SEARCH_INTERVAL_S = 5.0
 REVOKED_PREFIX = "# revoked: "
 SITE_HEADER = "Twinsync-Site"
@@ -175,9 +175,7 @@ class Pool:
 
         untried, deadline = self.list_nodes(), read_clock() + self._timeout_s
         failures: list[str] = []
-        # A node that is cut off from its peers lacks sites that another serves.
-        partial_replies: list[tuple[Node, Message]] = []
-        while len(failures) + len(partial_replies) < len(self.nodes) and (remaining_s := deadline - read_clock()) > 0:
+        while len(failures) < len(self.nodes) and (remaining_s := deadline - read_clock()) > 0:
             if untried:
                 remaining_s = min(remaining_s, hedge_delay_s + 2 * untried[0].round_trip_s)
                 threading.Thread(target=attempt, args=(untried.pop(0),), daemon=True).start()
@@ -186,22 +184,27 @@ class Pool:
             except queue.Empty:
                 continue
             if not isinstance(outcome, Exception):
-                if not outcome.get("unavailableSites") or read_clock() < self._search_at:
-                    self._preferred = self.nodes.index(node)
-                    return outcome
-                if not partial_replies:
-                    # Each other node gets as long as this one has taken, and its hedge delay.
-                    elapsed_s = self._timeout_s - (deadline - read_clock())
-                    deadline = min(deadline, read_clock() + elapsed_s + hedge_delay_s * max(len(untried), 1))
-                partial_replies.append((node, outcome))
-            elif isinstance(outcome, (UnavailableError, *NETWORK_ERRORS)) or partial_replies:
-                failures.append(f"{node.url}: {outcome}")
-            else:
+                self._preferred = self.nodes.index(node)
+                if (missing_count := len(outcome.get("unavailableSites", ()))) and read_clock() >= self._search_at:
+                    self._start_search(node, method, request, missing_count)
+                return outcome
+            if not isinstance(outcome, (UnavailableError, *NETWORK_ERRORS)):
                 raise outcome
-        if partial_replies:
-            node, reply = min(partial_replies, key=lambda partial: len(partial[1]["unavailableSites"]))
-            self._preferred, self._search_at = self.nodes.index(node), read_clock() + SEARCH_INTERVAL_S
-            return reply
+            failures.append(f"{node.url}: {outcome}")
         if len(failures) < len(self.nodes):
             failures.append(f"no answer within {self._timeout_s} s")
         raise UnavailableError("; ".join(failures))
+
+    def _start_search(self, partial_node: Node, method: str, request: Message, missing_count: int) -> None:
+        """Prefers a node whose reply lacks fewer sites, for later calls. Waiting for one would age the present reply."""
+        self._search_at = read_clock() + SEARCH_INTERVAL_S
+
+        def compare(node: Node) -> None:
+            nonlocal missing_count
+            with contextlib.suppress(ApiError, *NETWORK_ERRORS):
+                if (count := len(node.call(method, request, self._timeout_s)["unavailableSites"])) < missing_count:
+                    missing_count, self._preferred = count, self.nodes.index(node)
+
+        for node in self.nodes:
+            if node is not partial_node:
+                threading.Thread(target=compare, args=(node,), daemon=True).start()

@@ -1,6 +1,7 @@
 package uaclient
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -186,4 +187,20 @@ func TestUncheckedChangeDelaysOnlyItsOwnItemAndTheCommitWhenTheConnectionEnds(t 
 	expect.Equal(t, "whether both of its changes follow",
 		slices.Equal(listItems(c.releaseMessages(false)), []*Item{slow, slow}), true)
 	expect.Equal(t, "whether there is a commit then", c.PrepareCommit() != nil, true)
+}
+
+func TestEarlyCheckCoversOnlyARoundThatHasArrivedWithinARoundTripOfItsStart(t *testing.T) {
+	for age, expected := range map[time.Duration]bool{-time.Hour: false, time.Minute: true, 2 * time.Hour: false} {
+		c, _, item := newSubscribedClient(Options{})
+		c.minReadDuration.Store(int64(time.Hour))
+		c.messages = []*Message{{Changes: []Change{
+			{Item: item, Value: &ua.DataValue{Value: ua.MustVariant(1.0)}, unitProperty: item.Node},
+		}}}
+		c.queueRound(nil)
+		item.metadata.property = item.Node
+		check := &valueCheck{poll: &poll{metadataRead: newMetadataRead([]*Item{item})}, startedAt: time.Now().Add(-age)}
+		check.start(t.Context(), func(context.Context, *poll) error { return nil })
+		c.adoptEarlyCheck(check)
+		expect.Equal(t, fmt.Sprint("whether a check of the age ", age, " counts"), item.requestedOrdinal == 1, expected)
+	}
 }

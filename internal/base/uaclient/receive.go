@@ -89,8 +89,10 @@ func (c *Client) TakeLossCount() (count uint64) {
 func (c *Client) Receive(ctx context.Context) (messages []*Message, err error) {
 	if err = ctx.Err(); err == nil {
 		sequences := c.getNextSequences()
+		early := c.startEarlyCheck(ctx)
 		err = c.collectRound(ctx)
 		c.queueRound(sequences)
+		c.adoptEarlyCheck(early)
 	}
 	isLast := err != nil || ctx.Err() != nil
 	c.advanceChecks(ctx, isLast)

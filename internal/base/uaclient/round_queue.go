@@ -33,6 +33,7 @@ func (c *Client) queueRound(startSequences map[*subscription]uint32) {
 		for index := range message.Changes {
 			if change := &message.Changes[index]; change.needsCheck() {
 				c.lastOrdinal++
+				change.Item.hasStructure = change.Item.hasStructure || change.hasStructure()
 				change.ordinal, change.isUnchecked = c.lastOrdinal, true
 				c.unchecked[change.Item] = append(c.unchecked[change.Item], change)
 			}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -41,6 +42,8 @@ type valueChecks struct {
 type itemCheck struct {
 	// priority is the item's index in the argument of SetItems.
 	priority, checkGroup int
+	// hasStructure means that a value of the item has been one.
+	hasStructure bool
 	// requestedOrdinal is the last change that an outstanding check covers.
 	requestedOrdinal uint64
 	// checkFailedAt is the first of the present connection's consecutive failures, or zero.
@@ -53,6 +56,8 @@ type valueCheck struct {
 	group       int
 	lastOrdinal uint64
 	startedAt   time.Time
+	// isSkipped is nil, or marks the items whose changes an early check does not cover.
+	isSkipped []bool
 	// unitErr is set when the poll is done.
 	unitErr error
 }
@@ -88,13 +93,16 @@ func (c *Client) advanceChecks(ctx context.Context, isLast bool) {
 	c.splitSlowChecks()
 	c.startChecks(ctx)
 	timeout := c.options.PublishingInterval / 2
+	isEarly := len(c.checks) > 0 && c.checks[len(c.checks)-1].isSkipped != nil
 	if isLast {
 		timeout = closeTimeout
+	} else if isEarly {
+		timeout = c.getEarlyDelay() + earlyCheckMargin
 	}
 	expiry, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 	defer cancel()
 	for _, check := range c.checks {
-		isDue := check.group == commonGroup && (time.Since(check.startedAt)-c.commonCheckDuration).Abs() < timeout
+		isDue := check.group == commonGroup && (isEarly || (time.Since(check.startedAt)-c.commonCheckDuration).Abs() < timeout)
 		if isDue || isLast && check.group != noGroup {
 			select {
 			case <-check.done:
@@ -137,12 +145,19 @@ func (c *Client) startChecks(ctx context.Context) {
 			}
 		}
 		c.checks = append(c.checks, check)
-		check.start(context.WithoutCancel(ctx), func(ctx context.Context, p *poll) (err error) {
-			check.unitErr = c.readUnitProperties(ctx, p.units)
-			p.confirmedTypes, err = c.confirmTypes(ctx, slices.Collect(maps.Keys(caches)))
-			return err
+		check.start(context.WithoutCancel(ctx), func(ctx context.Context, _ *poll) error {
+			return c.runValueCheck(ctx, check, slices.Collect(maps.Keys(caches)))
 		})
 	}
+}
+
+// runValueCheck sends both Reads at once, so that they take one round trip.
+func (c *Client) runValueCheck(ctx context.Context, check *valueCheck, caches []*typeCache) (err error) {
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	reading.Go(func() { check.unitErr = c.readUnitProperties(ctx, check.units) })
+	check.confirmedTypes, err = c.confirmTypes(ctx, caches)
+	return err
 }
 
 // splitSlowChecks halves a slow check, because a response does not say which node delays it. That needs the answer to a
@@ -188,6 +203,9 @@ func (c *Client) finishChecks(isLast bool) {
 			c.commonCheckDuration = check.duration
 		}
 		for index, item := range check.items {
+			if check.isSkipped != nil && check.isSkipped[index] {
+				continue
+			}
 			unit := check.units[index]
 			hasFailed := unit.property != nil && (check.unitErr != nil || isBusy(unit.Status)) ||
 				check.err != nil && slices.ContainsFunc(c.unchecked[item], (*Change).hasStructure)

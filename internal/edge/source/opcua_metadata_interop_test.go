@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/testutil/expect"
+	"twinsync.example/twinsync/internal/testutil/peertest"
 )
 
 func TestOPCUAUnitIsComparedByItsID(t *testing.T) {
@@ -177,4 +178,20 @@ func TestUnitThatTimesOutAtTheStartMakesOnlyItsOwnValuesFaults(t *testing.T) {
 	for name, expected := range map[string]string{"a": "1", "b": "sensor_fault", "c": "3"} {
 		r.waitForValue(t, name, expected)
 	}
+}
+
+func TestCheckThatAccompaniesAPublishRequestPassesNoValueOfAnotherUnit(t *testing.T) {
+	options, runCommand := startFaultyOPCUAServer(t, `{"name": "a", "value": 1, "unit": "kilowatt"}`)
+	relay := peertest.StartRelay(t, strings.TrimPrefix(options.Settings.URL, "opc.tcp://"))
+	relay.Delay.Store(int64(100 * time.Millisecond))
+	options.Settings.URL = "opc.tcp://" + relay.Address
+	r, _ := startSource(t, options, ",unit\na,1,1,low,kW")
+	r.waitForValue(t, "a", "1")
+	for number := 2; number < 5; number++ {
+		runCommand(`{"name": "a", "value": 1000, "unit": "watt", "isUnannounced": true}`)
+		r.waitForValue(t, "a", "sensor_fault")
+		runCommand(fmt.Sprintf(`{"name": "a", "value": %d, "unit": "kilowatt"}`, number))
+		r.waitForValue(t, "a", fmt.Sprint(number))
+	}
+	expect.Equal(t, "whether a value in W is good", r.hasSample("a", "1000"), false)
 }

@@ -2,8 +2,11 @@ package peertest
 
 import (
 	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 )
 
 // RelayMode is what a Relay does with its connections.
@@ -22,7 +25,9 @@ const (
 
 // Relay forwards TCP connections on loopback.
 type Relay struct {
-	Address     string
+	Address string
+	// Delay, in nanoseconds, applies to each direction.
+	Delay       atomic.Int64
 	mutex       sync.Mutex
 	mode        RelayMode
 	connections []net.Conn
@@ -63,7 +68,14 @@ func (r *Relay) connect(client net.Conn, target string) {
 }
 
 func (r *Relay) copyData(to, from net.Conn, isResponse bool) {
-	defer func() { _ = to.Close() }()
+	writes := make(chan func(), 1024)
+	defer close(writes)
+	go func() {
+		for write := range writes {
+			write()
+		}
+		_ = to.Close()
+	}()
 	for buffer := make([]byte, 1<<16); ; {
 		size, err := from.Read(buffer)
 		if err != nil {
@@ -73,7 +85,11 @@ func (r *Relay) copyData(to, from net.Conn, isResponse bool) {
 		isDropped := r.mode == DropAll || isResponse && r.mode == DropResponses
 		r.mutex.Unlock()
 		if !isDropped {
-			_, _ = to.Write(buffer[:size]) // The other direction ends the connection.
+			data, dueAt := slices.Clone(buffer[:size]), time.Now().Add(time.Duration(r.Delay.Load()))
+			writes <- func() {
+				time.Sleep(time.Until(dueAt))
+				_, _ = to.Write(data) // The other direction ends the connection.
+			}
 		}
 	}
 }

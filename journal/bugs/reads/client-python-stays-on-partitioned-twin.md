@@ -8,7 +8,7 @@
 
 **Fix:** The client asks the other twins for the unavailable sites, from their cursors, and keeps the request that gets some. A message counts only if it continues its
 site's cursor, so two requests that carry a site neither repeat nor skip. Moving the whole stream had not helped, and a request per site would need 300 threads.
-A call compares the other twins' replies.
+After a partial reply, later calls go to a twin whose reply lacks fewer sites.
 
 **Test:** `TestEachSubscriberFollowsSitesThatNoNodeServesTogether`, `TestReadLeavesANodeThatLacksASite`.
 

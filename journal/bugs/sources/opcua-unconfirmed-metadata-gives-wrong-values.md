@@ -16,5 +16,5 @@ acknowledged before. The session's file has the last known units and definitions
 `TestUnitThatTimesOutMakesOnlyItsOwnValuesFaults`, `TestValueThatWasQueuedBeforeAnUnseenChangeOf*`,
 `TestHistoryEqualsTheLogOfAServerWhoseUnitsAreSlowToRead`.
 
-**Cost:** One Read of the definitions per round with a changed structure. Values are one such Read older, so a round trip of about 0.7 s to the server can make `high` stale. A server that dies
+**Cost:** One Read of the definitions per round with a changed structure. Values are one such Read older, or about 100 ms on a distant server, where all units are read in each round. A server that dies
 during a check loses the unconfirmed values, which is counted. The load on a real controller is not measured.
