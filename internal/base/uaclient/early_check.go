@@ -42,7 +42,7 @@ func (c *Client) startEarlyCheck(ctx context.Context) *valueCheck {
 	if len(check.items) == 0 {
 		return nil
 	}
-	check.start(context.WithoutCancel(ctx), func(ctx context.Context, p *poll) error {
+	check.start(context.WithoutCancel(ctx), func(ctx context.Context, _ *poll) error {
 		clock.Sleep(ctx, time.Until(check.startedAt))
 		return c.runValueCheck(ctx, check, slices.Collect(maps.Keys(caches)))
 	})
@@ -58,7 +58,8 @@ func (c *Client) adoptEarlyCheck(check *valueCheck) {
 		stopPoll(&check.poll)
 		return
 	}
-	check.lastOrdinal, check.isSkipped, c.checks = c.lastOrdinal, make([]bool, len(check.items)), append(c.checks, check)
+	check.lastOrdinal, check.isSkipped = c.lastOrdinal, make([]bool, len(check.items))
+	c.checks = append(c.checks, check)
 	for index, item := range check.items {
 		m := check.previous[index]
 		check.isSkipped[index] = c.unchecked[item] == nil || item.checkGroup != commonGroup ||

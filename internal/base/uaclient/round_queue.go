@@ -86,9 +86,13 @@ func (c *Client) isWaiting(r *round) bool {
 	})
 }
 
-// ListDeferredItems returns the items with changes that Receive has left out of their messages so far.
-func (c *Client) ListDeferredItems() map[*Item]bool {
+// ListWaitingItems returns the items with a change that Receive has not returned yet. It maps one to true if Receive
+// has left such a change out of its message.
+func (c *Client) ListWaitingItems() map[*Item]bool {
 	items := map[*Item]bool{}
+	for item := range c.unchecked {
+		items[item] = false
+	}
 	for _, d := range c.deferred {
 		items[d.Item] = true
 	}

@@ -102,8 +102,8 @@ func (c *Client) advanceChecks(ctx context.Context, isLast bool) {
 	expiry, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 	defer cancel()
 	for _, check := range c.checks {
-		isDue := check.group == commonGroup && (isEarly || (time.Since(check.startedAt)-c.commonCheckDuration).Abs() < timeout)
-		if isDue || isLast && check.group != noGroup {
+		isDue := isEarly || (time.Since(check.startedAt)-c.commonCheckDuration).Abs() < timeout
+		if isDue && check.group == commonGroup || isLast && check.group != noGroup {
 			select {
 			case <-check.done:
 			case <-expiry.Done():

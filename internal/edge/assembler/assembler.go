@@ -190,6 +190,9 @@ func (a *Assembler) SetSamplingInterval(channel int, interval time.Duration) {
 // Forget stops holding a channel's value until its next change.
 func (a *Assembler) Forget(channel int) { a.tags[channel].held = schema.QualifiedValue{} }
 
+// RevokeReads undoes each ConfirmValue of a channel so far.
+func (a *Assembler) RevokeReads(channel int) { a.tags[channel].readMs = 0 }
+
 // Suspend stops holding a channel's value, or that of a pending change, until its next change.
 func (a *Assembler) Suspend(channel int) {
 	a.tags[channel].isSuperseded, a.tags[channel].initial = true, nil

@@ -92,6 +92,9 @@ func (o *computedOutput) addSample(position int, sample queuedSample) {
 			input.disorderedUntil = sample.arrivedAt + input.timeout
 		}
 	}
+	if input.withheldUntil != Never && sample.Quality != schema.Held { // The withheld samples have begun to arrive.
+		input.withheldUntil = min(input.withheldUntil, sample.arrivedAt+splitScanTimeout)
+	}
 	sample.scanMs, sample.writeNumber, input.isSkipped, input.isMissing = sample.TimeMs, o.writeNumber, false, false
 	input.pending, o.pendingCount = append(input.pending, sample), o.pendingCount+1
 }

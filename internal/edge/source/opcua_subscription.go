@@ -31,7 +31,7 @@ type opcuaSubscription struct {
 	channelsByItem map[*uaclient.Item][]int
 	// variables holds the last value of each such node.
 	variables map[*uaclient.Item]uaclient.Change
-	// withheld holds the channels that have a change which waits for a slow check.
+	// withheld holds the channels that have a change which waits for a check.
 	withheld map[int]bool
 	// hasRepeatedSampling means that the server has each item's requestedInterval in this connection.
 	hasRepeatedSampling bool
@@ -65,10 +65,10 @@ func (a *opcuaAdapter) runSubscription(ctx context.Context, writer *rowWriter) e
 	var commit opcuaCommit
 	for retryAt := time.Now().Add(itemRetryInterval); ; {
 		messages, receiveErr := s.client.Receive(ctx)
-		s.setWithheld(s.client.ListDeferredItems())
 		for _, reader := range readers {
 			receiveErr = cmp.Or(s.state.handleRead(reader.takeResult(s.state)), receiveErr)
 		}
+		s.setWithheld(s.client.ListWaitingItems())
 		if time.Since(adaptedAt) >= adaptationInterval {
 			s.state.adaptChannels()
 			adaptedAt = time.Now()
@@ -99,13 +99,16 @@ func (a *opcuaAdapter) reportLosses(writer *rowWriter) (hasLoss bool) {
 	return count > 0
 }
 
-// setWithheld keeps computed channels from holding the former values of items. It repeats that in each round, because a
-// change of the channel list resets it.
+// setWithheld keeps scans and computed channels from holding the former values of the result of ListWaitingItems. It
+// repeats that in each round, because a change of the channel list resets it.
 func (s *opcuaSubscription) setWithheld(items map[*uaclient.Item]bool) {
 	previous, sink := s.withheld, s.state.writer.sink
 	s.withheld = map[int]bool{}
-	for item := range items {
+	for item, isDeferred := range items {
 		for _, channel := range s.channelsByItem[item] {
+			if isDeferred { // The messages that pass it are no evidence for the former value.
+				s.state.scans.measured.RevokeReads(channel)
+			}
 			s.withheld[channel] = true
 			sink.SetWithheld(channel, true)
 		}

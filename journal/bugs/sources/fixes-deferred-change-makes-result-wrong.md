@@ -7,7 +7,8 @@
 
 **Cause:** The sender did not know that the source had a change of `aux`.
 
-**Fix:** The source names such channels. A result that needs one waits, and has no data once that input is stale. No reply was wrong then, and no sample disputed.
+**Fix:** The source names such channels. A result that needs one waits, and has no data once that input is stale. The first version still failed in one run of two, with 10 replies. So the
+assembler now holds no value of such a channel either, and the wait begins with the check and not with its deferral.
 
 **Test:** `TestResultWaitsForAWithheldInputOrHasNoData`.
 
