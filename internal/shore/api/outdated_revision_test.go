@@ -5,6 +5,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/shore/api"
 	"twinsync.example/twinsync/internal/shore/api/apitest"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -43,4 +44,25 @@ func TestOutdatedNodeAloneRemovesNoSiteOfAStream(t *testing.T) {
 	f.Nodes[2].Stop()
 	f.Nodes[0].Stop()
 	log.waitForSites("0 unavailable ", nil)
+}
+
+func TestHostThatLacksAGrantEndsNoForwardedStream(t *testing.T) {
+	c := apitest.NewFleet(t, 2, map[string][]int{site: {0}, otherSite: {1}})
+	for _, name := range []string{site, otherSite} {
+		c.AddDevice(name, "wtg1").Write(readings{"speed": 1.0})
+	}
+	outdatedTokens := apitest.ListTokens()
+	outdatedTokens[0].Sites = []string{site}
+	c.Nodes[1].Server.SetAccounts(outdatedTokens, nil)
+	ctx, stub := c.Nodes[0].NewStub(apitest.ReadToken)
+	stream := expect.Must(stub.Subscribe(ctx, &apiv1.SubscribeRequest{Streams: []string{"*/*/speed"}}))
+	for hasValues := false; !hasValues; {
+		if !stream.Receive() {
+			t.Fatalf("the stream has ended with %v", stream.Err())
+		}
+		if progress := stream.Msg().GetProgress(); progress.GetSite() == otherSite {
+			c.Nodes[1].Server.SetAccounts(apitest.ListTokens(), nil)
+			hasValues = len(stream.Msg().Values) > 0
+		}
+	}
 }

@@ -262,8 +262,9 @@ func (r *relay[Request, Message]) followSite(
 			if err = c.admission.Reserve(admission.Streams, t.Site, max(stateBytes, streamBytes)); err == nil {
 				err = r.forward(ctx, t, &cursor, sendAndTrack)
 			}
-			// No pattern is checked after a cursor, so that node has learned of the site's removal before this one.
-			if t.HasOtherSites && cursor != nil && connect.CodeOf(err) == connect.CodeNotFound {
+			// No pattern is checked after a cursor, or for an added site, so that node has another revision.
+			isUnchecked := cursor != nil || len(t.Required) == 0
+			if t.HasOtherSites && isUnchecked && connect.CodeOf(err) == connect.CodeNotFound {
 				err = apierror.New(connect.CodeUnavailable, removalReason)
 			}
 		}
