@@ -445,16 +445,19 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [The upgrade removed the increases of a counter that is reset regularly](bugs/history/storage-upgrade-removes-increase-of-reset-counter.md)
 - [A counter's return from -1 added its lifetime total](bugs/history/third-negative-error-value-counts-total.md)
 - [Two error values before a 0 counted as an `increase`](bugs/history/two-error-values-before-zero-count.md)
+- [A counter of uneven batches had its large ones in the bound](bugs/history/uneven-batches-get-wide-bounds.md)
 - [Rollups of an unknown definition vanished](bugs/history/unknown-definition-drops-rollups.md)
 - [The first fraction doubled the windows of a channel](bugs/history/windows-split-by-inferred-type.md)
 
 ### Link
 
 - [A collapse of the link made `high` stale after the checksum grew](bugs/link/collapse-repairs-single-row-frames.md)
+- [Rejected frames hid alarms for as long as an overload lasted](bugs/link/fixes-abandoned-frames-hide-crossing.md)
+- [While a twin was down, a new standby had no link for 8 s](bugs/link/fixes4-new-standby-waits-for-dead-twin.md)
+- [A restarted gateway with a slow wall clock kept its link exhausted in the new day](bugs/link/fixes4-slow-gateway-clock-keeps-link-exhausted.md)
 - [Keepalives made `normal` and `low` stale without a further step](bugs/link/keepalives-make-normal-stale.md)
 - [The backfill of other sites blinded a healthy one](bugs/link/limit-backfill-of-other-sites-blinds-site.md)
 - [An import that had ended stopped backfill for minutes](bugs/link/limit-ended-import-degrades-idle-link.md)
-- [One device's import made the other devices stale](bugs/link/limit-low-import-makes-normal-stale.md)
 - [Gateway restarts spent an exhausted link beyond its budget](bugs/link/limit-restarts-overspend-exhausted-link.md)
 - [While shore was down, each gateway spent the whole remaining budget](bugs/link/limit-shore-outage-overspends-budget.md)
 - [Slow scans stayed widened on an idle link](bugs/link/limit-slow-scans-widen-idle-link.md)
@@ -474,6 +477,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [With a long lag limit, lanes stayed widened and backfill waited for hours](bugs/link/long-lag-limit-delays-recovery.md)
 - [`low` missed a longer lag limit after a surge](bugs/link/longer-lag-limit-missed-after-a-surge.md)
 - [A gateway that returned to 0.5.0 could not reach busy twins](bugs/link/operator-downgraded-gateway-cannot-join-busy-twins.md)
+- [On a narrow link, parity made `normal` stale without a further step](bugs/link/parity-starves-narrow-link.md)
 - [Without a downlink, four new guards stopped `high`](bugs/link/record-guard-changes-stop-one-way-frames.md)
 - [On a link with a budget, a running gateway missed the twins' start](bugs/link/record-metered-gateway-misses-start-of-twins.md)
 - [Restarts of the twins took a backup link beyond its budget](bugs/link/record-twin-restarts-exceed-link-budget.md)
@@ -590,7 +594,10 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A longer lifetime revived the sessions that ended between its `apply` and its rollout](bugs/reads/client-late-rollout-revives-expired-session.md)
 - [A twin without a quorum answered paged reads with empty pages](bugs/reads/client-paged-read-does-not-fail-over.md)
 - [PromQL failed for all sites while its twin rebuilt one](bugs/reads/client-promql-fails-for-all-sites-during-rebuild.md)
+- [A Python subscription flagged a fresh value after its interval was shortened](bugs/reads/client-python-flags-fresh-value-after-shorter-interval.md)
 - [An unpacked subscription kept a value fresh after its limit was shortened](bugs/reads/client-python-keeps-old-stale-limit.md)
+- [Python stayed on a twin that could not reach one of its sites](bugs/reads/client-python-stays-on-partitioned-twin.md)
+- [Python took a history stream that broke after a heartbeat for complete](bugs/reads/client-python-takes-broken-stream-for-complete.md)
 - [A read across sites lacked a site that two twins served](bugs/reads/client-read-across-sites-does-not-fail-over.md)
 - [Reads across sites stayed on a twin that was cut off from its peers](bugs/reads/client-read-across-sites-stays-on-cut-off-twin.md)
 - [A site that left a stream silenced the others, or looked healthy](bugs/reads/client-removed-site-silences-shared-subscription.md)
@@ -604,8 +611,10 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A watch kept the last result of a removed device](bugs/reads/client-watch-omits-removed-device.md)
 - [`watch` printed an as-of time that moved backward](bugs/reads/client-watch-prints-time-backward.md)
 - [A watch looked current while commits lagged](bugs/reads/client-watch-stays-false-while-commits-lag.md): **superseded** by [Three answers that are refused instead of wrong](bugs/reads/../../decisions/refused-answers.md).
+- [A drain gave an alarm watch `Missed` for recent cursors](bugs/reads/clients-drain-makes-watch-miss.md)
 - [Revisions from the twins' directories revived ended sessions](bugs/reads/clients-installed-revision-revives-session.md)
 - [One outdated twin removed a site from a subscription, or ended it](bugs/reads/clients-outdated-twin-removes-site.md)
+- [A site that returned to a subscription skipped samples without `Missed`](bugs/reads/clients-sparkplug-skips-returned-site.md)
 - [A wildcard without a site stopped the discovery of all others](bugs/reads/clients-unmatched-pattern-stops-site-discovery.md)
 - [A Go watch kept a result for seconds without any message](bugs/reads/consumer-go-watch-outlasts-stale-value.md)
 - [PromQL sometimes averaged live directions across north](bugs/reads/consumer-promql-averages-directions-across-north.md)
@@ -618,12 +627,16 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A watch reported nothing for readings that a replaced spool had lost](bugs/reads/core-watch-silent-after-spool-loss.md)
 - [The mean of a direction near north jumped between 358 and -2](bugs/reads/direction-mean-changes-sign.md)
 - [A user whom the provider had disabled stayed signed in](bugs/reads/disabled-user-stays-signed-in.md)
+- [After a twin had lost its disk, its sessions were never confirmed again](bugs/reads/empty-disk-keeps-disabled-user.md)
 - [One contradicted value restarted every subscription of its site](bugs/reads/expired-value-restarts-subscriptions.md)
 - [An export stated an uncertain gap's reason as certain](bugs/reads/export-omits-uncertain.md)
+- [A rollout that granted a site to a token ended its subscriptions](bugs/reads/fixes4-granted-site-ends-subscription.md)
+- [Python's search for a fuller reply made healthy sites stale](bugs/reads/fixes4-python-search-makes-healthy-sites-stale.md)
 - [A guard was `applied` while the live value straddled it](bugs/reads/guard-applied-while-value-straddles.md)
 - [A lease's announced end preceded its start](bugs/reads/lease-ends-before-its-start.md)
 - [The lease of a removed channel had no announced end](bugs/reads/lease-of-removed-channel-never-ends.md)
 - [Leases were listed as active after a widening](bugs/reads/lease-stays-active-after-widening.md)
+- [A provider that stalled signed enabled users out](bugs/reads/paused-provider-ends-sessions.md)
 - [A sign-in took the wrong name, or gave a false reason](bugs/reads/peer-oidc-group-overage-refuses-member.md)
 - [A provider's failure to send its keys read as a refused sign-in](bugs/reads/provider-failure-reads-as-refusal.md)
 - [A sum was fresh without a planned device](bugs/reads/read-aggregate-omits-planned-device.md)
@@ -642,12 +655,14 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [`watch` left a stream as fresh after a channel list change](bugs/reads/read-watch-never-reports-stale.md)
 - [`wide-csv` took quadratic time](bugs/reads/read-wide-csv-hangs-on-stuck-clock.md)
 - [A window was complete before its last seconds had arrived](bugs/reads/read-window-complete-before-arrival.md)
+- [A restore after the loss of all disks revived ended sessions](bugs/reads/restore-revives-ended-sessions.md)
 - [Two answers were rounded to the wrong side](bugs/reads/rounded-answers.md)
 - [Two applies before one rollout revived an expired session](bugs/reads/second-apply-revives-expired-session.md)
 - [A subscriber waited on each silent twin in turn](bugs/reads/subscriber-waits-on-each-silent-twin.md)
 - [One token's subscriptions could starve a node](bugs/reads/subscriptions-take-all-cpu.md)
 - [An export omitted a site if the outdated twins answered first](bugs/reads/third-outdated-twins-answer-first.md)
 - [The exports of two tokens blocked a third token's](bugs/reads/two-tokens-hold-all-scans.md)
+- [A user who had left the last group stayed signed in](bugs/reads/user-without-groups-stays-signed-in.md)
 
 ### Rows
 
@@ -705,6 +720,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [One unreadable spool file stopped backfill and the next start](bugs/rows/edge-unreadable-spool-file-blocks.md)
 - [The bursts of different channels pushed `Write` into the future](bugs/rows/edge-write-clock-runs-ahead.md)
 - [After a restore, the pending rows of a lane that had been empty read as a certain `no_data`](bugs/rows/empty-lane-hides-its-skipped-rows.md)
+- [A damaged first row with an estimated time was in no gap](bugs/rows/estimated-first-row-among-other-samples.md)
 - [Evicted rows with refused timestamps leave no gap after a restore](bugs/rows/evicted-refused-rows-are-not-marked.md)
 - [A device's first rows read as `no_data` after all twins had lost their disks](bugs/rows/first-rows-read-no-data-after-empty-start.md)
 - [Readings of the first 250 ms of a crash were in no gap](bugs/rows/gap-of-a-crash-starts-late.md)
@@ -715,6 +731,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Rows that a full Btrfs disk refused read no_data](bugs/rows/known-full-btrfs-forgets-lost-rows.md)
 - [Readings with an old date were acknowledged and unreadable](bugs/rows/known-old-readings-are-saved-and-unreadable.md)
 - [A window was complete while its backward readings waited for backfill](bugs/rows/known-refused-rows-pending-without-gap.md)
+- [A later run that stepped back hid the end of a replaced disk](bugs/rows/later-run-hides-end-of-replaced-disk.md)
 - [Dropped rows read as `no_data` after a long overload](bugs/rows/ledger-forgets-losses.md)
 - [Rows that were lost across a clock step split the samples of other runs](bugs/rows/loss-across-clock-step-splits-earlier-run.md)
 - [A loss before a list edit made later pauses read `lost`](bugs/rows/loss-before-list-edit-labels-later-gaps.md)
@@ -736,6 +753,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Rows that only a newer copy of a disk had counted as saved](bugs/rows/returned-disk-copy-hides-rows.md)
 - [Rows after an unreadable block never became durable](bugs/rows/rewrite-stops-at-unreadable-block.md)
 - [Rows of a short start after a clean stop were in no gap](bugs/rows/short-crash-after-clean-stop-in-no-gap.md)
+- [A slow channel that lacked nothing had a certain `lost` gap](bugs/rows/slow-channel-has-certain-lost-gap.md)
 - [Dropped rows of a split decimated frame read as `no_data`](bugs/rows/split-decimated-frame-hides-loss.md)
 - [A damaged header moved estimated times back](bugs/rows/spool-damaged-header-shifts-estimated-times.md)
 - [A step back of the timestamps at a crash hid the last rows](bugs/rows/step-back-at-a-crash-hides-the-last-rows.md)
@@ -753,6 +771,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 ### Sources
 
 - [A slow channel's backward timestamp got no warning after a restart](bugs/sources/backward-time-of-slow-channel-unreported.md)
+- [A failed row was good if its flag had another spelling, role or place](bugs/sources/clients-flag-spelling-makes-failed-row-good.md)
 - [A broker's stall selected MQTT 3.1.1](bugs/sources/connector-broker-stall-downgrades-mqtt.md)
 - [A broker's backlog got the time of the reconnection](bugs/sources/connector-broker-stall-misdates-backlog.md)
 - [A tag that once chattered kept a lower sampling rate](bugs/sources/connector-burst-lowers-sampling-permanently.md)
@@ -817,12 +836,19 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [The upgrade stopped a device whose `id` counts messages](bugs/sources/device-upgrade-refuses-message-counter.md)
 - [Open again: a late OPC UA change leaves an earlier run's held samples](bugs/sources/failed-source-opcua-late-change-misses-earlier-run.md)
 - [Open again: a late OPC UA change misses the previous session's held samples](bugs/sources/failed-source-opcua-late-change-misses-earlier-session.md)
+- [A computed channel held an input whose change was waiting for a slow unit](bugs/sources/fixes-deferred-change-makes-result-wrong.md)
+- [One tag's slow unit made all tags stale, faults or lost](bugs/sources/fixes-one-slow-unit-makes-high-stale.md)
+- [A result kept a slow input's former value after the device had received the new one](bugs/sources/fixes-restored-input-hides-skipped-change.md)
+- [The rules for `id` and error columns refused ordinary input](bugs/sources/fixes-row-numbers-per-message-are-refused.md)
+- [One unanswered unit at the start made the readings of all tags faults](bugs/sources/fixes-start-beside-unanswered-unit-faults-all-tags.md)
 - [What no device could decide while held values had no flag](bugs/sources/held-values-without-a-flag.md): **superseded** by [held values are flagged](bugs/sources/../../decisions/held-and-disputed.md).
 - [Editing one channel stored the other channels' repeated rows again](bugs/sources/known-repeated-file-after-other-channel-edit.md)
 - [Automatic changes of type used up the channel lists](bugs/sources/known-source-types-exhaust-channel-lists.md)
 - [`1.500` was saved as 1.5, although its file disproved that](bugs/sources/known-unquoted-thousands-read-as-fraction.md)
+- [A connection that closed during CONNECT selected MQTT 3.1.1](bugs/sources/mqtt-closed-connection-selects-older-version.md)
 - [After one failed write, a restart could move an MQTT channel to another machine](bugs/sources/mqtt-failed-write-forgets-machine.md)
 - [A former topic filter filled the broker's queue](bugs/sources/mqtt-former-subscription-fills-queue.md)
+- [Installing a device after the authority was replaced abandoned its MQTT session](bugs/sources/mqtt-new-authority-changes-client-id.md)
 - [A value was good for 10 s after an unannounced change of its unit](bugs/sources/opcua-unannounced-unit-change-is-good.md)
 - [A value was good although no check had confirmed its unit or structure](bugs/sources/opcua-unconfirmed-metadata-gives-wrong-values.md)
 - [A moved device sent another's readings as its own](bugs/sources/operator-moved-device-copies-readings.md)
@@ -838,6 +864,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A change of `source.security` locked the device out](bugs/sources/peer-opcua-security-change-locks-out-device.md)
 - [A structure was decoded with its former definition](bugs/sources/peer-opcua-structure-change-swaps-members.md)
 - [A server's limits were applied in the wrong direction](bugs/sources/peer-opcua-unequal-buffers-prevent-connection.md)
+- [`probe` left out a text, and chose one of two timestamps, without a message](bugs/sources/probe-leaves-out-texts-and-times-silently.md)
 - [The test for a bound client ID prevented the connection](bugs/sources/second-device-binding-test-prevents-connection.md)
 - [A computed channel that read another mixed scans](bugs/sources/second-device-chained-channel-mixes-scans.md)
 - [With `time_resolution`, a crash stored a pulse twice](bugs/sources/second-device-crash-repeats-or-drops-pulse.md)
@@ -862,6 +889,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A value without a quality took the next tag's](bugs/sources/source-csv-value-takes-next-tags-quality.md)
 - [`Time (CET / CEST)` was read as CEST](bugs/sources/source-csv-zone-pair-is-taken-for-summer-time.md)
 - [Devices numbered 1.01 and 1.02 shared a stream](bugs/sources/source-dotted-device-number-hides-second-machine.md)
+- [A lost MQTT session, and OPC UA messages that a crash cost, were not counted](bugs/sources/source-drops-are-not-counted.md)
 - [A fault value matched the next integer](bugs/sources/source-fault-value-matches-neighbouring-integer.md)
 - [Protocol faults of the sources and of the Sparkplug publisher](bugs/sources/source-faults.md)
 - [OPC DA's bad code 0 was good before the first 192](bugs/sources/source-first-status-code-zero-is-good.md)
@@ -976,6 +1004,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A host got only the first of two late changes](bugs/sparkplug/sources-sparkplug-misses-second-late-change.md)
 - [A Sparkplug host lacked a channel that was never live](bugs/sparkplug/sparkplug-omits-channel-that-was-never-live.md)
 - [A Sparkplug host lacked the last samples of a removed channel](bugs/sparkplug/sparkplug-removed-channel-loses-last-samples.md)
+- [A restart of the publisher lost the late change behind a dispute](bugs/sparkplug/sparkplug-restart-forgets-late-change.md)
 - [Each restart of the Sparkplug publisher left a hole at the host](bugs/sparkplug/sparkplug-restart-loses-downtime.md)
 - [A restore left a hole at a Sparkplug host](bugs/sparkplug/sparkplug-restore-drops-host-backfill.md)
 - [A Sparkplug host got no backfill of a channel that fell silent in an outage](bugs/sparkplug/sparkplug-silent-channel-of-fresh-device-loses-outage.md)
