@@ -67,8 +67,8 @@ func TestDenseRandomFaultsOfDevicesThatOnceFailed(t *testing.T) {
 	// In 81011251 a rollback cuts a run with estimated times. In 91000038 damage takes the last of some refused rows.
 	// In 94000617 it takes a row with a wrong time between two readings of a slow channel.
 	// In 95001219 a rollback takes the measurement of a clock, and rows whose measured times shore has.
-	// In 14300396 a later disk steps back into the times of a wiped one's last rows.
-	for _, seed := range []uint64{81011251, 91000038, 94000617, 95001219, 14300396} {
+	// In 14300396 a later disk steps back into the times of a wiped one's last rows, and in 14400152 before them.
+	for _, seed := range []uint64{81011251, 91000038, 94000617, 95001219, 14300396, 14400152} {
 		runAlarmSeed(t, seed, drawDenseDeviceFaults)
 	}
 }

@@ -456,9 +456,15 @@ func (c *channelRows) appendEndTimes(dst, known []history.MissingTimes) []histor
 	}
 	if c.hasRoughLosses && times.IsBetweenSamples && min(lastMs, c.leastLaterMs) > 0 && c.leastLaterMs <= times.LastMs {
 		// A later run has stepped back. Its samples make times void, and can have hidden those of the replaced disk.
-		dst = append(dst, history.MissingTimes{
-			FirstMs: times.FirstMs, LastMs: times.LastMs, IsLost: true, IsUncertain: true, HasAcceptedSamples: true,
+		dst = history.AppendUnlessEmpty(dst, history.MissingTimes{
+			FirstMs: times.FirstMs, LastMs: min(times.LastMs, c.latestMs),
+			IsLost: true, IsUncertain: true, HasAcceptedSamples: true,
 		})
+	}
+	if c.hasRoughLosses && !r.isKept && c.latestMs > downtime.LastMs {
+		// The next disk's timestamps can be behind, so only its registration limits those of the replaced one.
+		dst = append(dst,
+			history.MissingTimes{FirstMs: downtime.LastMs, LastMs: c.latestMs, IsUncertain: true, IsLabel: true})
 	}
 	if c.nextLaneMs <= times.FirstMs {
 		stepped := c.getTimesBeforeNextRun()
