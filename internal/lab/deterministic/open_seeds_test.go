@@ -3,10 +3,30 @@
 package deterministic
 
 import (
+	"errors"
+	"fmt"
+	"strings"
 	"testing"
 
+	"twinsync.example/twinsync/internal/edge/session"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
+
+// expectOnlyViolations is expect.Failure for a run whose only errors are violations that all contain symptom.
+func expectOnlyViolations(t *testing.T, options Options, symptom string) {
+	t.Helper()
+	violationCount := 0
+	options.OnViolation = func(description string) {
+		if violationCount++; !strings.Contains(description, symptom) {
+			t.Errorf("the violation %q lacks %q", description, symptom)
+		}
+	}
+	result, err := runStressed(t.Context(), options)
+	if violationCount == 0 || err.Error() != fmt.Sprintf("seed %d: %v", options.Seed, result.Err()) {
+		expect.NoError(t, err)
+	}
+	expect.Failure(t, violationCount > 0, "%.600v", err)
+}
 
 // Cluster time lags by 3 s, and steps forward while the device is paused. A new epoch ends its connection before the
 // heartbeats with that step.
@@ -14,4 +34,27 @@ func TestPausedDeviceAcceptsRightTimestampsAfterClusterTimeHasStepped(t *testing
 	t.Parallel()
 	_, err := RunRandom(t.Context(), Options{Seed: 97000079})
 	expect.NoError(t, err)
+}
+
+// A device runs on three copies of its disk, with damage and steps of its clocks.
+func TestAlarmsFollowThreeCopiesOfADamagedDisk(t *testing.T) {
+	t.Parallel()
+	expectOnlyViolations(t, newAlarmOptions(14400030, drawDenseFaultsWithLimits), "the alarm of wtg0001/")
+}
+
+// A wiped disk's successor starts ten years ahead and steps back. A channel is unlisted for a while afterwards.
+func TestUnknownEndOfAWipedDiskMarksNoLaterPauseAsLost(t *testing.T) {
+	t.Parallel()
+	expectOnlyViolations(t, newAlarmOptions(14400162, drawDenseDeviceFaults), "Reason:lost IsUncertain:true")
+}
+
+func TestDamagedRowThatDecimationSkippedIsACertainLoss(t *testing.T) {
+	t.Parallel()
+	expectOnlyViolations(t, newAlarmOptions(14400301, addOperators), "Reason:lost IsUncertain:true")
+}
+
+func TestRightTimestampIsLiveAfterARecoveryWithClocksTenYearsBehind(t *testing.T) {
+	t.Parallel()
+	_, err := runStressed(t.Context(), newAlarmOptions(14400620, addDeviceActions))
+	expect.Failure(t, errors.Is(err, session.ErrTimestampBackward), "%.600v", err)
 }
