@@ -786,7 +786,7 @@ verdict rests on the diff alone. The reviewer wrote the one correction, which ha
 
 ## Changes after 52f002d1
 
-An independent, model-made review covered each commit up to 699831b0 that rewrites lines of a test, the checker, the harness or CI. "By reading" means that the
+An independent, model-made review covered each commit up to ce27c939 that rewrites lines of a test, the checker, the harness or CI. "By reading" means that the
 verdict rests on the diff alone. The reviewer wrote the corrections, which have had no second review. Each only adds a check.
 
 ### Weaker
@@ -803,6 +803,9 @@ verdict rests on the diff alone. The reviewer wrote the corrections, which have 
 | bec4258a, 2204f12a, 4e1edbe0, 3f6dd1ae, a45d2af2 | Seven fixed reproductions, and their libraries, leave CI. | No. | Each passes with 24d79811. CI has only their Go and Python tests now. |
 | 090235e2 | The tests of imports move, and give the device a directive without guards. `TestLargeLaneThatFitsIsNotShedAfterAPause` is deleted. | Only in that it required a rejection, which the fix ends. | Corrected: the deleted test is back without that line, and passes. The imports keep their sizes and limits. One with a guard is a new expected failure, which the README lists. |
 | 90fbc22c | The counter in the test of a wrapping `id` has a period of 4 instead of 3. | No. | Corrected: the test has both, and passes. |
+| c6608443 | The tests of rejected frames leave with that design, also the one restored above. The test of an import is an expected failure. | No, but the fix hid crossings, and is undone. | Accepted, by reading: the expected failure has the same import of `low`, keeps the limit of `high`, and is in the README. It replaces the reproduction `limit-low-import-makes-normal-stale`. 52f002d1 had none of the deleted tests. |
+| ab15c6e4 | A new gateway whose stored total is exhausted may dial, and spend 15,000 bytes instead of none. The check of a permit on the next day is dropped. | Yes: a gateway with a slow wall clock then never learned of the new day. | The allowance is the documented cost of a start, and changes neither other case. The product spends 5,610 bytes. Corrected: the permit on the next day is checked again, and passes. |
+| 813cb8f9 | `TestReadLeavesANodeThatLacksASite` repeats its call until it is complete, instead of requiring that of the first. | No. It is a [cost of the fix](bugs/reads/fixes4-python-search-makes-healthy-sites-stale.md). | Accepted: the first call raises `PartialError`, which is no wrong answer. A client that never searches still fails the test. The relay's new delay is 0 by default. |
 
 ### As strict or stricter
 
@@ -820,7 +823,7 @@ verdict rests on the diff alone. The reviewer wrote the corrections, which have 
 | 195d569e | The test of an unannounced structure is separate, and that of a unit has three delays. | Too lenient: the first allowed wrong values until the next check. | Stricter: both, and three new tests, fail without the fix. |
 | 28b8283a, 82306dbe, a7d93336 | Fixtures gain options that are off by default, or lines move into helpers. | No. | As strict, by reading. |
 | 7f1b7a63 | The test of a unit that times out has eight other tags, and the default timeout instead of 2 s. | Too lenient: the others could wait for it. | Stricter, by reading: they must arrive before the timeout, and have no fault. |
-| e679d26b, 0f2348d5 | Tests follow new signatures, and a list gains a seed. | No. | As strict, by reading. |
+| e679d26b, 0f2348d5, ce27c939 | Tests follow new signatures, and a list gains seeds. | No. | As strict, by reading. |
 | ae3b77cf | Three of the corrections above. | | Stricter. |
 | 8e9baceb | `TestBlockedSiteDelaysNoOtherSite` blocks `Apply` only once each node has applied an entry of that site. | Yes: a leader that blocked earlier could not copy the new site to a follower, so the set-up timed out under load. | As strict: `Apply` must still block on all three nodes, and the check is the same. A planted pool of workers that the sites share fails it. It passed 200 times on a loaded machine. |
 | 896b6279 | The expected failure of a session whose signer is down uses a peer, instead of a signer without its file. The mock provider gains faults that are off by default. | Yes: a signer without its file is another case, which is now fixed. | As strict, by reading: it has the same symptom, and the former case is `TestSessionWhoseFileIsLostEndsOnceItsUserCanSignInAgain`. |

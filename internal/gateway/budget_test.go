@@ -107,6 +107,7 @@ func TestNewGatewayKeepsTheBudgetWithoutATotal(t *testing.T) {
 		sender.AssumeUsage("satellite", protocol.LinkUsage{DayBytes: usedBytes}, 24*time.Hour.Milliseconds())
 		s.run(TickInterval)
 		expect.Equal(t, "bytes of the next day are few", sender.GetUsage("satellite").DayBytes < 1000, true)
+		expect.Equal(t, "permit on the next day", sender.TakeDialPermit(s.now, 1), true)
 	}
 }
 
