@@ -156,6 +156,10 @@ func TestLostQuorumRaisesTheLinkAlarmOnlyIfDevicesStayAway(t *testing.T) {
 		}, nil},
 		"one stays away": {func(f *chatterFixture) { f.runDevices(40, 0, 1) }, []string{"raised deviced2"}},
 		"all stay away":  {func(f *chatterFixture) { f.runDevices(31) }, []string{"raised link"}},
+		"one stays away, and the others are late": {func(f *chatterFixture) {
+			f.runDevices(20)
+			f.runDevices(11, 0, 1)
+		}, []string{"raised deviced2"}},
 		"the link fails after their return": {func(f *chatterFixture) {
 			f.runDevices(2, 0, 1, 2)
 			f.runDevices(6)

@@ -25,7 +25,7 @@ type Engine struct {
 	devices      []*Device
 	link         *point
 	outOfService serviceList
-	// lastLinkDownMs is the cluster time at which most devices were last found silent.
+	// lastLinkDownMs is the cluster time at which the link alarm was last found active, or excused by an outage.
 	lastLinkDownMs, nextCheckMs int64
 	// resumedMs is the cluster time at which the last outage of shore ended.
 	resumedMs int64

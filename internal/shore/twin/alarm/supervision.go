@@ -60,8 +60,10 @@ func (e *Engine) Advance(nowMs int64) {
 		e.link.status.IsActive && 2*silentCount > supervisedCount
 	e.link.setActive(&e.recorder, isLinkDown, nowMs)
 	e.link.checkTimers(&e.recorder, nowMs)
-	if isLinkDown || 2*overdueCount > supervisedCount {
+	if isLinkDown {
 		e.lastLinkDownMs = nowMs
+	} else if 2*overdueCount > supervisedCount {
+		e.lastLinkDownMs = max(e.lastLinkDownMs, e.resumedMs)
 	}
 	// After a jump of cluster time, the delays of all scopes end together, and the link's is checked first.
 	isLinkStable := nowMs-e.lastLinkDownMs >= recoveryMs
