@@ -44,7 +44,7 @@ failed `TestFalseResultDoesNotEndTheWaitOfEarlierOnes`. Both need a held result 
 | Seed 14400620 of the alarms: a right timestamp is refused below the as-of floor | All twins' clocks are ten years behind at a recovery. The value is stale. It is not traced. |
 | Dense seed 14400162: a needless uncertain `lost` gap | A wiped disk's end is unknown, and the next one starts ten years ahead and then steps back. A time in which the channel was not listed lies within that end. |
 | Seed 14400301 of the operators: a real loss is uncertain | Damage takes one row that a decimated frame has skipped. Shore does not know its channels, and the checker allows that only if the next sample's row is lost too. |
-| Seed 14400030 of the dense test with limits: a missed alarm, and two that stay active | A device runs on three copies of its disk, with damage and steps of its clocks. It is not traced. |
+| Seed 14400030 of the dense test with limits: a missed alarm, and two that stay active | A device runs on three copies of its disk, with damage and steps of its clocks. Six of its events suffice, none of them damage or a step: a lost downlink, then a cut with a kill and two rollbacks, and 15 s later the return of a copy from between those two. The cause is not traced. |
 | Seed 14200196 of the operators, in some timings: an alarm is raised twice | It is not traced, and 52f002d1 has it too. |
 | `audit -seed 6` and `72`, with 16 lossy devices: silent devices have no alarm | The check excuses the time after a `link` alarm by the final journal. In seed 6 all twins were wiped later, which erased that evidence. Seed 72 is not traced. |
 | A black-box checker: rows that their device has stamped seem to be skipped | In the one run that was traced, a wipe and a recovery had taken them from the final history, so that checker had guessed their times, 1 ms too late. |
