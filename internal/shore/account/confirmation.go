@@ -142,6 +142,9 @@ func (d *discovery) checkAccessToken(ctx context.Context, token *oauth2.Token) e
 // claim, but OpenID Connect Core 1.0, 12.2, also lets it omit the ID token or its optional claims. So an absent claim
 // means no group only in open.GroupsSource.
 func (p *Provider) confirmGroups(ctx context.Context, d *discovery, token *oauth2.Token, open *monitoredSession) error {
+	if open.GroupsClaim != p.settings.GroupsClaim {
+		open.GroupsClaim, open.GroupsSource = p.settings.GroupsClaim, ""
+	}
 	claims, hasIDToken := map[string]any{}, token.Extra("id_token") != nil
 	if hasIDToken {
 		idToken, idClaims, err := p.verifyIDToken(ctx, d, token)

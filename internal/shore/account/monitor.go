@@ -44,6 +44,8 @@ type monitoredSession struct {
 	HasPendingRotation bool `json:"has_pending_rotation,omitempty"`
 	// GroupsSource is where a confirmation gets the groups, or empty if that is unknown.
 	GroupsSource string `json:"groups_source,omitempty"`
+	// GroupsClaim is the setting at the sign-in. Token can lack the scope of a later one.
+	GroupsClaim string `json:"groups_claim"`
 }
 
 func (s *monitoredSession) encode() []byte {
@@ -80,7 +82,7 @@ func (m *Monitor) AddSession(ctx context.Context, provider *Provider, user *User
 	open := &monitoredSession{
 		ID: principal.Session, Provider: getProviderHash(provider.settings), Actor: principal.Name,
 		Subject: user.Subject, Groups: selectListedGroups(provider.settings, user), End: principal.Expiry,
-		Token: user.token,
+		Token: user.token, GroupsClaim: provider.settings.GroupsClaim,
 	}
 	if user.token.RefreshToken == "" {
 		m.Logger.Warn("the identity provider has issued no refresh token, which can shorten the session; if that "+

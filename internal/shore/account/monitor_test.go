@@ -366,3 +366,10 @@ func TestSignOutOutlastsTheLossOfAllDisksWithoutARestore(t *testing.T) {
 	_, err = NewSessions(newSettings(), credential, log).Verify(bearer)
 	expect.Failure(t, err == nil, "the ended session is accepted again")
 }
+
+func TestSessionOutlastsAGroupsClaimThatItsTokenLacks(t *testing.T) {
+	m := newMockProvider(t, true)
+	_, confirm, _ := startMonitoredSession(t, m)
+	m.settings.GroupsClaim = "roles"
+	expect.NoError(t, confirm(), confirm())
+}

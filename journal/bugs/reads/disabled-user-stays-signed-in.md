@@ -13,6 +13,9 @@ may ignore `offline_access` without `prompt=consent`. Several projects report th
 token, and remembers on disk that it has worked. Each twin's very first session stays short. See `TestSignInAsksForConsentOnceTheProviderHasWithheldARefreshToken` and
 `TestConsentIsRequestedAfterARestartOnceItHasBroughtARefreshToken`.
 
+A later test changed `groups_claim` to a claim that the open sessions' tokens lacked, which ended them (`fixes5-changed-groups-claim-ends-sessions`). A session now forgets
+where its groups came from when that setting changes; see `TestSessionOutlastsAGroupsClaimThatItsTokenLacks`.
+
 **Tests.** `TestSessionEndsOnceTheProviderHasDisabledItsUser`, `TestSessionEndsOnceItsUserHasLeftAListedGroup`, `TestSessionOutlastsAWrongSecretOfTheClient`. Real twins also ran against
 oidc-provider, with and without rotating refresh tokens. No commercial provider was tried.
 
