@@ -204,3 +204,10 @@ func TestEarlyCheckCoversOnlyARoundThatHasArrivedWithinARoundTripOfItsStart(t *t
 		expect.Equal(t, fmt.Sprint("whether a check of the age ", age, " counts"), item.requestedOrdinal == 1, expected)
 	}
 }
+
+func TestEarlyCheckReadsOnlyItemsThatHaveJustChanged(t *testing.T) {
+	c, _, item := newSubscribedClient(Options{PublishingInterval: time.Hour})
+	c.minReadDuration.Store(int64(time.Hour))
+	item.metadata.property = item.Node
+	expect.Equal(t, "whether an idle item is read", c.startEarlyCheck(t.Context()) != nil, false)
+}

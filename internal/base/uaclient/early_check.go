@@ -22,8 +22,10 @@ func (c *Client) getEarlyDelay() time.Duration {
 }
 
 // startEarlyCheck precedes a round on a distant server, whose values would otherwise wait for a second round trip. It
-// reads the metadata of all items of commonGroup, or returns nil.
+// reads the metadata of those items of commonGroup that have changed in the last two rounds, or returns nil.
 func (c *Client) startEarlyCheck(ctx context.Context) *valueCheck {
+	idleOrdinal := c.roundOrdinals[0]
+	c.roundOrdinals = [2]uint64{c.roundOrdinals[1], c.lastOrdinal}
 	if time.Duration(c.minReadDuration.Load()) < minEarlyRoundTrip || len(c.checks) > maxCommonCheckCount {
 		return nil
 	}
@@ -34,7 +36,8 @@ func (c *Client) startEarlyCheck(ctx context.Context) *valueCheck {
 		if item.IgnoresUnit || !IsGood(m.Status) {
 			m.property = nil
 		}
-		if item.checkGroup == commonGroup && !item.IsPolled() && (m.property != nil || item.hasStructure) {
+		if item.checkGroup == commonGroup && !item.IsPolled() && (m.property != nil || item.hasStructure) &&
+			item.lastOrdinal > idleOrdinal {
 			check.items, check.previous = append(check.items, item), append(check.previous, m)
 			check.units, caches[m.types] = append(check.units, nodeUnit{property: m.property}), true
 		}

@@ -34,7 +34,7 @@ func (c *Client) queueRound(startSequences map[*subscription]uint32) {
 			if change := &message.Changes[index]; change.needsCheck() {
 				c.lastOrdinal++
 				change.Item.hasStructure = change.Item.hasStructure || change.hasStructure()
-				change.ordinal, change.isUnchecked = c.lastOrdinal, true
+				change.ordinal, change.isUnchecked, change.Item.lastOrdinal = c.lastOrdinal, true, c.lastOrdinal
 				c.unchecked[change.Item] = append(c.unchecked[change.Item], change)
 			}
 		}

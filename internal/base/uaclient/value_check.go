@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/gopcua/opcua/ua"
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -20,6 +21,8 @@ const (
 	noGroup, commonGroup, lastGroup = -1, 0, 12
 	// maxCommonCheckCount checks of commonGroup can be outstanding, and one of each other group.
 	maxCommonCheckCount = 2
+	// maxUnitRequestCount limits the concurrent Reads of a check that exceeds the server's limit for one.
+	maxUnitRequestCount = 4
 )
 
 // valueChecks confirms the metadata of each change by a Read after its arrival, because a server need not announce a
@@ -30,6 +33,8 @@ type valueChecks struct {
 	checks    []*valueCheck
 	// lastOrdinal is that of the newest change.
 	lastOrdinal uint64
+	// roundOrdinals holds lastOrdinal as of the starts of the last two rounds, the earlier one first.
+	roundOrdinals [2]uint64
 	// commonCheckDuration is that of the last check of commonGroup.
 	commonCheckDuration time.Duration
 	// These describe the answered Reads of the connection, in nanoseconds: the least duration, and the latest start
@@ -44,8 +49,8 @@ type itemCheck struct {
 	priority, checkGroup int
 	// hasStructure means that a value of the item has been one.
 	hasStructure bool
-	// requestedOrdinal is the last change that an outstanding check covers.
-	requestedOrdinal uint64
+	// requestedOrdinal is the last change that an outstanding check covers, and lastOrdinal the item's newest one.
+	requestedOrdinal, lastOrdinal uint64
 	// checkFailedAt is the first of the present connection's consecutive failures, or zero.
 	checkFailedAt time.Time
 }
@@ -151,11 +156,18 @@ func (c *Client) startChecks(ctx context.Context) {
 	}
 }
 
-// runValueCheck sends both Reads at once, so that they take one round trip.
+// runValueCheck sends its Reads at once, so that they take one round trip.
 func (c *Client) runValueCheck(ctx context.Context, check *valueCheck, caches []*typeCache) (err error) {
 	var reading sync.WaitGroup
 	defer reading.Wait()
-	reading.Go(func() { check.unitErr = c.readUnitProperties(ctx, check.units) })
+	reading.Go(func() {
+		var requests errgroup.Group
+		requests.SetLimit(maxUnitRequestCount)
+		for batch := range slices.Chunk(check.units, c.limits.read.getCount()) {
+			requests.Go(func() error { return c.readUnitProperties(ctx, batch) })
+		}
+		check.unitErr = requests.Wait()
+	})
 	check.confirmedTypes, err = c.confirmTypes(ctx, caches)
 	return err
 }
