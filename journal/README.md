@@ -841,6 +841,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A result kept a slow input's former value after the device had received the new one](bugs/sources/fixes-restored-input-hides-skipped-change.md)
 - [The rules for `id` and error columns refused ordinary input](bugs/sources/fixes-row-numbers-per-message-are-refused.md)
 - [One unanswered unit at the start made the readings of all tags faults](bugs/sources/fixes-start-beside-unanswered-unit-faults-all-tags.md)
+- [The checks of units made `high` stale on a distant OPC UA server](bugs/sources/fixes5-unit-checks-make-high-stale.md)
 - [What no device could decide while held values had no flag](bugs/sources/held-values-without-a-flag.md): **superseded** by [held values are flagged](bugs/sources/../../decisions/held-and-disputed.md).
 - [Editing one channel stored the other channels' repeated rows again](bugs/sources/known-repeated-file-after-other-channel-edit.md)
 - [Automatic changes of type used up the channel lists](bugs/sources/known-source-types-exhaust-channel-lists.md)
