@@ -786,7 +786,7 @@ verdict rests on the diff alone. The reviewer wrote the one correction, which ha
 
 ## Changes after 52f002d1
 
-An independent, model-made review covered each commit up to ce27c939 that rewrites lines of a test, the checker, the harness or CI. "By reading" means that the
+An independent, model-made review covered each commit up to 5e33d5cf that rewrites lines of a test, the checker, the harness or CI. "By reading" means that the
 verdict rests on the diff alone. The reviewer wrote the corrections, which have had no second review. Each only adds a check.
 
 ### Weaker
@@ -838,3 +838,4 @@ names do not compile that way, and were not checked.
 | --- | --- | --- |
 | d5cd2dac | `TestFirstSampleOfAReplacedSpoolFollowsAnInterruption` passed without the fix. It lacked the capability, and its restart was a further replaced spool. | It now fails without the fix, and passes with it. |
 | bbf50424 | It changes when a request of `high` is delayed, and has no test. | None. |
+| c84de0d8 | It holds no former value of an OPC UA tag that waits for a check, and has no test. | None. |
