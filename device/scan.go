@@ -56,11 +56,11 @@ func init() {
 		defer d.mutex.Unlock()
 		d.sender.SetSampledInOrder(isInOrder)
 	}
-	session.SkipDeviceSample = func(device any, channel int, quality Quality, value Value) {
+	session.SkipDeviceSample = func(device any, channel int, quality Quality, value Value) bool {
 		d := device.(*Device)
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
-		d.sender.SkipSample(channel, quality, value)
+		return d.sender.SkipSample(channel, quality, value)
 	}
 }
 

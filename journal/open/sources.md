@@ -67,3 +67,15 @@ first repeat names both ids.
 A result that was held, and then disputed, or that had no data because its input timed out, is not computed again. History has
 the inputs. An alarm that a held result has raised stands, as with any held value. [The decision](../decisions/computed-channels.md#settled-or-held)
 shows why no rule can avoid both that and a stale result.
+
+## A change that no broker has kept
+
+A slow input can change while the device is stopped, with QoS 0 or `time_format: arrival`. Its publisher can also drop the message during an outage, or the broker beyond its queue limit.
+The device then receives exactly what it does if the input rests, so it gives both the same results.
+
+| Answer | If it has changed | If it rests |
+| --- | --- | --- |
+| Held until its interval has passed, as now | The former value, as the input itself shows | Right |
+| `no_data` after each start and reconnection | Right | A rule misses its alarm beside fresh inputs. That was [a reported bug](../bugs/rows/clients-restart-forgets-unretained-slow-input.md). |
+
+A running device that loses a connection without a queue [gives `no_data`](../bugs/sources/sources-outage-hides-slow-input-change.md).

@@ -182,6 +182,7 @@ func (s *Sender) noteRepeatedInputs(now time.Duration, qualities []schema.Qualit
 			s.row.TimeMs == s.GetNewestTimeMs(channel) && !s.timeline.isFuture(s.row.TimeMs, now) {
 			repeated := &s.computed.repeated[channel]
 			repeated.TimeMs, repeated.Quality, repeated.Value = s.row.TimeMs, quality, values[channel]
+			s.confirmInput(channel)
 		}
 	}
 	s.evaluateRepeatedInputs()
@@ -223,7 +224,8 @@ func (s *Sender) refreshQueue(q *sampleQueue) {
 		return
 	}
 	latest, repeated := s.getLatest(q.channel), &s.computed.repeated[q.channel]
-	if q.current.isRestored && max(latest.timeMs, repeated.TimeMs) < q.current.TimeMs {
+	if q.current.isOutdated = latest.validity != validInput; q.current.isRestored &&
+		max(latest.timeMs, repeated.TimeMs) < q.current.TimeMs {
 		return
 	} else if q.current.TimeMs != latest.timeMs {
 		q.current.scanMs = latest.timeMs

@@ -29,6 +29,8 @@ type queuedSample struct {
 	// isRegular means that spacingMs is within a third of the previous sample's. isRestored means that an earlier start
 	// has written the sample, and isRepeated that it is from computedChannels.repeated.
 	isRegular, isRestored, isRepeated bool
+	// isOutdated means that the source may have had a later sample, which it has not written.
+	isOutdated bool
 	// scanMs is TimeMs, or for a result the time of its newest input. spacingMs is the time since the previous sample,
 	// and delayMs the age at arrivedAt.
 	scanMs, spacingMs, delayMs int64

@@ -28,3 +28,12 @@ func TestInputThatRestsAfterEveryScanMakesNoHighResultStale(t *testing.T) {
 	ageMs := getAgeMs(0)
 	expect.Failure(t, ageMs >= 2000, "the result is %d ms old", ageMs)
 }
+
+// b changes while the device is stopped, and its source keeps no message. If b rests, the device gets the same samples.
+func TestResultIgnoresASlowInputThatHasChangedUnseen(t *testing.T) {
+	runWithSlowInput(t, func(t *testing.T, h *slowInputHarness) {
+		h.start(h.sender.spool.Schema().Channels)
+		result := h.computeResult()
+		expect.Failure(t, result == "900 held 5", "the result %q has the former value of b", result)
+	})
+}

@@ -274,10 +274,12 @@ func (o *computedOutput) evaluateWithoutAwaited(timeMs int64, view *sampleView) 
 	}
 	for position := range o.inputs {
 		input := &o.inputs[position]
-		if input.maxQuality = schema.Good; input.isAwaited || input.isMissing || input.current.TimeMs > timeMs {
+		sample := input.findSample(timeMs)
+		if input.maxQuality = schema.Good; input.isAwaited || input.isMissing || input.current.TimeMs > timeMs ||
+			sample.isOutdated {
 			input.maxQuality = schema.NoData
 		}
-		(*view)[input.channel] = limitQuality(input.findSample(timeMs).Sample, input.maxQuality)
+		(*view)[input.channel] = limitQuality(sample.Sample, input.maxQuality)
 	}
 	for position := range o.sources {
 		source := &o.sources[position]
@@ -313,6 +315,7 @@ func (o *computedOutput) findMaxQuality(input *computedInput, scan *inputScan) s
 	case input.isMember:
 		return schema.Good
 	case input.isMissing || input.current.TimeMs > scan.timeMs || input.precedesDowntime(scan),
+		input.current.isOutdated && input.current.TimeMs < scan.first.TimeMs,
 		o.late == nil && o.isInterrupted(input, scan), !isSettled && input.withheldUntil == Never:
 		return schema.NoData
 	case isSettled && (len(input.pending) == 0 || input.pending[0].Quality != schema.Held):

@@ -88,6 +88,7 @@ func TestSkippedSampleWithAnotherValueEndsARestoredInput(t *testing.T) {
 		h.sender.SkipSample(1, schema.Good, restored+1)
 		writeFastInput(1300)
 		h.start(channels)
+		h.sender.SkipSample(1, schema.NoData, 0) // The source repeats its effect.
 		writeFastInput(1700)
 		results := h.listComputed(0)
 		expect.Equal(t, formula, results[len(results)-3:], []string{"900 held 5", "1300 no_data", "1700 no_data"})

@@ -65,35 +65,20 @@ func (s *Sender) restorePendingScans(now time.Duration) {
 	}
 }
 
-// restoreSlowInputs lets the last sample of the previous start count until its Interval has passed. It is held, because
-// a change in the downtime can be lost. SkipSample can have ended an older one, which the spool does not record.
+// restoreSlowInputs lets the last sample of an earlier start count until its Interval has passed. It is held, because
+// a change in the downtime can be lost. The spool does not record a SkipSample, so the source repeats that.
 func (s *Sender) restoreSlowInputs() {
 	if !s.hasEarlierRuns() {
 		return
 	}
 	for _, sample := range s.spool.ListSamplesWithinInterval(s.computed.inputs) {
-		if sample.Quality.IsGood() && sample.RunNumber+1 == s.spool.Identity().RunNumber &&
-			!s.sharesLastScan(sample.Channel, sample.TimeMs) {
+		if sample.Quality.IsGood() && !s.sharesLastScan(sample.Channel, sample.TimeMs) {
 			repeated := &s.computed.repeated[sample.Channel]
 			repeated.TimeMs, repeated.Quality, repeated.Value = sample.TimeMs, schema.Held, sample.Value
 		}
 	}
 	s.evaluateRepeatedInputs()
 }
-
-// SkipSample takes a sample that the source cannot write, because its time is unknown. One that differs from a sample
-// of restoreSlowInputs ends that, and the results that evaluateRepeatedInputs has derived from it.
-func (s *Sender) SkipSample(channel int, quality schema.Quality, value schema.Value) {
-	restored := &s.computed.repeated[channel]
-	if restored.Quality != schema.Held || quality.IsGood() && value == restored.Value {
-		return
-	}
-	restored.QualifiedValue = schema.QualifiedValue{Quality: schema.NoData}
-	s.evaluateRepeatedInputs()
-}
-
-// SkipDeviceSample calls SkipSample for a *device.Device, like SetDeviceSampledInOrder.
-var SkipDeviceSample func(device any, channel int, quality schema.Quality, value schema.Value)
 
 // sharesLastScan reports whether an output's last scan has the sample of channel at timeMs and another input. The two
 // can change together, and their first samples after the restart must not be paired with older ones.

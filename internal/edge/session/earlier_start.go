@@ -35,6 +35,7 @@ func (s *Sender) adoptEarlierSamples(now time.Duration, l *lane) {
 		l.latest[sample.Channel] = latestSample{
 			timeMs: sample.TimeMs, value: sample.Value, quality: sample.Quality, leadMs: sample.LeadMs,
 			index: sample.Index, refusedIndex: sample.RefusedIndex, writtenAt: now - age, isCallerTime: true,
+			validity: l.latest[sample.Channel].validity,
 		}
 		l.earlier = earlierScope{scope: sample.Scope, runNumber: sample.RunNumber, end: sample.Index + 1}
 	}

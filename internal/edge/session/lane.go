@@ -98,6 +98,7 @@ type latestSample struct {
 	leadMs       int64
 	quality      schema.Quality
 	isCallerTime bool
+	validity     inputValidity
 }
 
 func (l *latestSample) getValue() schema.QualifiedValue {
@@ -106,7 +107,7 @@ func (l *latestSample) getValue() schema.QualifiedValue {
 
 // withoutValue returns a sample that cannot become live, and whose timestamp later ones must exceed.
 func (l *latestSample) withoutValue() latestSample {
-	return latestSample{timeMs: l.timeMs, writtenAt: l.writtenAt, isCallerTime: l.isCallerTime}
+	return latestSample{timeMs: l.timeMs, writtenAt: l.writtenAt, isCallerTime: l.isCallerTime, validity: l.validity}
 }
 
 func newLane(now time.Duration, priority schema.Priority, channels schema.Lane, endIndex uint64) lane {

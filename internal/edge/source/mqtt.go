@@ -58,6 +58,11 @@ type mqttAdapter struct {
 	seed     maphash.Seed
 	// stalledAt is zero unless the last session has ended with a timeout.
 	stalledAt time.Time
+	// hasLiveSample says by channel whether the clean connection of this session has delivered a fresh sample, and
+	// hasQoS0 whether its last message in the persistent connection had QoS 0, which a broker need not queue.
+	hasLiveSample, hasQoS0 []bool
+	// outdated is keyed by the channel's name.
+	outdated map[string]outdatedSample
 }
 
 type retainedMessage struct {
@@ -76,8 +81,9 @@ func newMQTTAdapter(s *Source, options Options, address *url.URL) (*mqttAdapter,
 		Source: s, settings: options.Settings, lastHashes: map[string][2]uint64{},
 		persistentDecoders: topicDecoders{}, cleanDecoders: topicDecoders{}, rereadDecoders: topicDecoders{},
 		broker:   mqtt.Broker{Address: address.Host, Username: options.Settings.Username, Password: password},
-		retained: map[string]retainedMessage{},
-		seed:     maphash.MakeSeed(), dataDirectory: options.DataDirectory,
+		retained: map[string]retainedMessage{}, outdated: map[string]outdatedSample{},
+		seed: maphash.MakeSeed(), dataDirectory: options.DataDirectory,
+		hasLiveSample: make([]bool, len(options.Channels)), hasQoS0: make([]bool, len(options.Channels)),
 	}
 	selections := map[string][]int{}
 	for index := range options.Channels {
@@ -113,19 +119,6 @@ func removeSamples(records []record.Record, isRemoved func(record.Sample) bool) 
 		hasRemoved = hasRemoved || len(records[index].Samples) < len(r.Samples)
 	}
 	return hasRemoved
-}
-
-// skipUntimedSamples removes the samples without a timestamp, which can still show that their channels have changed.
-func skipUntimedSamples(records []record.Record, w *rowWriter) (hasRemoved bool) {
-	for _, r := range records {
-		for _, sample := range r.Samples {
-			if hasArrivalTime(sample) {
-				scaled, value := scaleReading(&w.channels[sample.Channel], sample.Reading)
-				w.sink.SkipSample(sample.Channel, scaled.Quality, value)
-			}
-		}
-	}
-	return removeSamples(records, hasArrivalTime)
 }
 
 // decodePayload returns the valid records, and the error of the first other one.
@@ -190,7 +183,8 @@ func (a *mqttAdapter) decodePersistentMessage(
 	}
 	a.lastHashes[message.Topic] = hashes
 	records, err := a.decodePayload(a.persistentDecoders, message)
-	if lacksTime := skipUntimedSamples(records, writer); lacksTime && a.settings.RequiresTime() {
+	setChannelFlags(a.hasQoS0, records, message.PacketID == 0)
+	if lacksTime := a.skipUntimedSamples(records, true, writer); lacksTime && a.settings.RequiresTime() {
 		err = cmp.Or(err, errors.New("the message has no timestamp; add arrival to source.mapping.time"))
 	} else if lacksTime && a.binding == boundID {
 		err = cmp.Or(err, errors.New("the message has no timestamp, and the broker allows only one connection; "+
@@ -222,7 +216,9 @@ func (a *mqttAdapter) decodeCleanMessage(
 		removeSamples(records, func(sample record.Sample) bool { return !hasArrivalTime(sample) })
 	}
 	switch {
-	case isFresh || !skipUntimedSamples(records, writer):
+	case isFresh:
+		setChannelFlags(a.hasLiveSample, records, true)
+	case !a.skipUntimedSamples(records, false, writer):
 	case message.Delay > maxMessageDelay:
 		writer.sink.AddSourceLosses(1)
 		writer.warn(delayWarning,
@@ -262,6 +258,7 @@ func (a *mqttAdapter) mayBeRetained(message mqtt.Message, version string) bool {
 // resetTopics keeps the stored messages of sessions in quick succession from looking like a publisher's.
 func (a *mqttAdapter) resetTopics() {
 	clear(a.lastHashes)
+	clear(a.hasLiveSample)
 	for topic := range a.retained {
 		a.retained[topic] = retainedMessage{}
 	}

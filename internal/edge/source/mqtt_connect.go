@@ -118,6 +118,7 @@ func (s *mqttSession) openPersistentConnections(ctx context.Context, writer *row
 		s.savedTopic, s.hasUnsavedOrigins = s.settings.Topic, true
 	} else if !client.IsResumed {
 		writer.sink.AddSourceLosses(1)
+		s.skipLostSamples(false, writer)
 		writer.warn(lossWarning, "the broker no longer has the device's session and its queued messages", nil)
 	}
 	if s.settings.RequiresTime() || s.binding == boundID {

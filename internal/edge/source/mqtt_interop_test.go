@@ -385,3 +385,15 @@ func startMQTTDevice(t *testing.T, settings config.Source) (r *Recorder, stop fu
 	t.Cleanup(stop)
 	return r, stop
 }
+
+func TestSinkLearnsOfAnOutageForWhichTheBrokerHasQueuedNothing(t *testing.T) {
+	t.Parallel()
+	for _, settings := range []config.Source{{}, {Format: table.Format{TimeFormat: table.TimeArrival}}} {
+		port, broker := StartOpenBroker(t, "")
+		r := startMQTTSource(t, port, settings, "\na,0,0,low")
+		broker.Kill()
+		peertest.StartServer(t, port, "sbin/mosquitto", "-c",
+			peertest.WriteFile(t, "user root\nallow_anonymous true\nlog_type error\nlistener "+port+" 127.0.0.1"))
+		r.WaitUntil(t, "a lost sample", func() bool { return r.skippedCount.Load() > 0 })
+	}
+}

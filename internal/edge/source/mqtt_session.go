@@ -107,6 +107,9 @@ func (a *mqttAdapter) runSession(ctx context.Context, writer *rowWriter) (err er
 	if s.scans.drain(); s.running != nil {
 		err = cmp.Or(err, s.finishCommit(<-s.running))
 	}
+	if ctx.Err() == nil {
+		s.skipLostSamples(s.hasPersistentSession, writer)
+	}
 	if s.next.packetIDs = append(s.next.packetIDs, s.assembling...); s.next.err != nil || writer.sinkError != nil {
 		s.next.packetIDs, s.next.isReread = nil, false
 	}

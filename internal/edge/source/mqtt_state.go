@@ -35,6 +35,8 @@ type savedOrigins struct {
 	BoundUser string `json:"bound_user,omitempty"`
 	// Channels is keyed by getOriginKey.
 	Channels map[string][]record.Origin `json:"channels"`
+	// Outdated is that of mqttAdapter.
+	Outdated map[string]outdatedSample `json:"outdated,omitempty"`
 }
 
 func (a *mqttAdapter) getOriginKey(index int) string {
@@ -66,6 +68,7 @@ func (a *mqttAdapter) openState(writer *rowWriter) {
 	}
 	saved, err := readOrigins(a.directory)
 	a.savedTopic = saved.Topic
+	a.restoreOutdatedSamples(saved.Outdated, writer)
 	_, savedName, _ := strings.Cut(saved.DeviceID, "/")
 	if _, name, _ := strings.Cut(a.deviceID, "/"); saved.DeviceID == a.deviceID {
 		a.firstDeviceID = saved.FirstDeviceID
@@ -99,14 +102,14 @@ func (a *mqttAdapter) openState(writer *rowWriter) {
 
 func (a *mqttAdapter) encodeOrigins() []byte {
 	saved := savedOrigins{Filter: a.settings.Filter, Topic: a.savedTopic, Channels: map[string][]record.Origin{}}
-	saved.DeviceID, saved.FirstDeviceID = a.deviceID, a.firstDeviceID
+	saved.DeviceID, saved.FirstDeviceID, saved.Outdated = a.deviceID, a.firstDeviceID, a.outdated
 	if a.binding == boundID {
 		saved.BoundUser = a.describeUser()
 	}
 	for index := range a.channels {
 		saved.Channels[a.getOriginKey(index)] = a.channels[index].Origins
 	}
-	text, _ := json.Marshal(saved) // It has only strings.
+	text, _ := json.Marshal(saved) // It has only strings, integers and booleans.
 	return text
 }
 

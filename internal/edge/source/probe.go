@@ -253,7 +253,7 @@ func (discardSink) GetNewestTimeMs(int) int64 { return 0 }
 
 func (discardSink) SetSourceError(error) {}
 
-func (discardSink) SkipSample(int, schema.Quality, schema.Value) {}
+func (discardSink) SkipSample(int, schema.Quality, schema.Value) bool { return false }
 
 func (discardSink) AddSourceLosses(uint64) {}
 

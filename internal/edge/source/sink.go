@@ -107,8 +107,8 @@ func (s *deviceSink) WriteScan(scan *assembler.Scan, isPeerTime bool) error {
 	return s.WriteRowsSampled(s.start, s.startTimestamp.UnixMilli(), &scan.RowTable)
 }
 
-func (s *deviceSink) SkipSample(channel int, quality schema.Quality, value schema.Value) {
-	session.SkipDeviceSample(s.Device, channel, quality, value)
+func (s *deviceSink) SkipSample(channel int, quality schema.Quality, value schema.Value) bool {
+	return session.SkipDeviceSample(s.Device, channel, quality, value)
 }
 
 func (s *deviceSink) SetWithheld(channel int, isWithheld bool) {

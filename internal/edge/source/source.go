@@ -57,7 +57,7 @@ type Sink interface {
 	// SetSourceError receives why a session has ended, and nil with the first row of a later one.
 	SetSourceError(err error)
 	// SkipSample is that of session.Sender.
-	SkipSample(channel int, quality schema.Quality, value schema.Value)
+	SkipSample(channel int, quality schema.Quality, value schema.Value) bool
 	// SetWithheld is that of session.Sender.
 	SetWithheld(channel int, isWithheld bool)
 	// AddSourceLosses is that of device.Device.

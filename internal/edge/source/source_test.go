@@ -87,7 +87,10 @@ func (r *Recorder) GetNewestTimeMs(int) int64 { return 0 }
 
 func (r *Recorder) SetSourceError(error) {}
 
-func (r *Recorder) SkipSample(int, schema.Quality, schema.Value) { r.skippedCount.Add(1) }
+func (r *Recorder) SkipSample(int, schema.Quality, schema.Value) bool {
+	r.skippedCount.Add(1)
+	return false
+}
 
 func (r *Recorder) AddSourceLosses(count uint64) { r.lossCount.Add(count) }
 

@@ -12,4 +12,4 @@ start is restored. Writing `no_data` to the input would last, but the persistent
 
 **Test:** `TestSkippedSampleWithAnotherValueEndsARestoredInput`, `TestSinkLearnsOfEachSkippedSampleWithoutATimestamp`.
 
-**Cost:** After a second restart within an input's interval, its results are `no_data` until its next sample.
+**Cost:** After a second restart within an input's interval, its results are `no_data` until its next sample. That is [fixed](sources-two-restarts-forget-slow-input.md).
