@@ -60,3 +60,8 @@ which had been compared in full with what the devices wrote: all 36 are there, w
 | 4 | Point reads of the last values from before an outage of 120 s, on one site. | Probably a race. Subscribers' times jump by 120 s at the return, which voids the margin of 10 s that `truth.Release` leaves for a read in flight. |
 
 The checker was [corrected later](../bugs/operations/bench-reports-right-values.md).
+
+## The second hour
+
+**The question.** Shore now degrades by priority, and `bench`'s truth is corrected. Does an hour of the whole fleet with faults keep `high` fresh for 99.9%, with no report of a
+wrong value? One machine cannot answer it: the twins need 24 cores and the harness about 22.
