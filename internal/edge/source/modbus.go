@@ -320,10 +320,11 @@ func (p *modbusPoller) isRetryDue(request *modbusRequest) bool {
 func (p *modbusPoller) mergeHealthyRequests() {
 	var points []modbusPoint
 	p.requests = slices.DeleteFunc(p.requests, func(request modbusRequest) bool {
-		if request.state == healthy {
+		canMerge := request.state == healthy && request.hasSucceeded
+		if canMerge {
 			points = append(points, request.points...)
 		}
-		return request.state == healthy
+		return canMerge
 	})
 	for _, request := range planRequests(points, healthy) {
 		request.isMerged = true

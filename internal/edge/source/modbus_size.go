@@ -14,10 +14,10 @@ type sizeKey struct {
 	hasBits bool
 }
 
-// requestSize is the most addresses that a unit has answered at once. It is a limit until limitedUntil.
+// requestSize has the most addresses that a unit has answered at once, and the limit that holds until limitedUntil.
 type requestSize struct {
-	answeredCount int
-	limitedUntil  time.Time
+	answeredCount, limit int
+	limitedUntil         time.Time
 }
 
 // requestSizes finds the limit of a server that ignores large requests, instead of answering with an exception.
@@ -32,17 +32,19 @@ func (s requestSizes) observeAnswer(request *modbusRequest) {
 }
 
 // observeTimeout sets the limit if request is larger than any answered one, although all of its parts were answered.
+// The parts may have been single points, so the limit is at least half of request, and falls again if that is ignored.
 func (s requestSizes) observeTimeout(request *modbusRequest) {
-	if size := s[request.getSizeKey()]; request.isMerged && size.answeredCount > 0 &&
-		request.end-request.start > size.answeredCount {
-		s[request.getSizeKey()] = requestSize{size.answeredCount, request.sentAt.Add(sizeLimitDuration)}
+	size, count := s[request.getSizeKey()], request.end-request.start
+	if request.isMerged && count > size.answeredCount {
+		size.limit, size.limitedUntil = max(size.answeredCount, (count+1)/2), request.sentAt.Add(sizeLimitDuration)
+		s[request.getSizeKey()] = size
 	}
 }
 
 // getLimit returns the most addresses that request may have at now.
 func (s requestSizes) getLimit(request *modbusRequest, now time.Time) int {
 	if size := s[request.getSizeKey()]; now.Before(size.limitedUntil) {
-		return size.answeredCount
+		return size.limit
 	}
 	return math.MaxInt
 }
@@ -55,8 +57,10 @@ func (s requestSizes) limitRequest(request *modbusRequest, now time.Time) (parts
 	}
 	for _, point := range request.points {
 		if len(parts) == 0 || point.getEnd()-parts[len(parts)-1].start > limit {
-			parts = append(parts,
-				modbusRequest{unitID: point.unitID, table: point.table, start: point.address, state: request.state})
+			parts = append(parts, modbusRequest{
+				unitID: point.unitID, table: point.table, start: point.address, state: request.state,
+				isMerged: request.isMerged,
+			})
 		}
 		last := &parts[len(parts)-1]
 		last.end, last.points = max(last.end, point.getEnd()), append(last.points, point)

@@ -118,3 +118,45 @@ func TestDeadUnitRarelyHoldsAnotherForATimeout(t *testing.T) {
 		}
 	})
 }
+
+// The unit has a status word and a block. A timeout of the block says nothing about the status word's size.
+func TestTimeoutOfABlockDoesNotLimitRequestsToAnotherRequestsSize(t *testing.T) {
+	for name, test := range map[string]struct {
+		isIgnored      func(request *modbusRequest, blockRequestCount int, elapsed time.Duration) bool
+		minSampleCount int
+	}{
+		"one lost response": {func(_ *modbusRequest, blockRequestCount int, _ time.Duration) bool {
+			return blockRequestCount == 1
+		}, 590},
+		"one silent address": {func(request *modbusRequest, _ int, _ time.Duration) bool {
+			return request.start <= 150 && 150 < request.end
+		}, 500},
+		"a size limit after an outage": {func(r *modbusRequest, _ int, elapsed time.Duration) bool {
+			return elapsed < 40*time.Second || r.end-r.start > 64
+		}, 590},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			channels := ",address,data_type\nstatus,0,0,low,holding:0,int16"
+			for index := range 120 {
+				channels += fmt.Sprintf("\nc%d,0,0,low,holding:%d,int16", index, 100+index)
+			}
+			s, r := newSource(t, Options{Settings: config.Source{URL: "modbus://127.0.0.1"}}, channels)
+			f := &modbusFixture{Recorder: r, poller: s.adapter.(*modbusAdapter).poller}
+			f.poller.writer = newRowWriter(s, r)
+			start, blockRequestCount := time.Now(), 0
+			f.poller.read = func(request *modbusRequest, timeout time.Duration) ([]uint16, error) {
+				if time.Sleep(20 * time.Millisecond); request.start > 0 {
+					if blockRequestCount++; test.isIgnored(request, blockRequestCount, time.Since(start)) {
+						time.Sleep(timeout)
+						return nil, modbus.ErrRequestTimedOut
+					}
+				}
+				return make([]uint16, request.end-request.start), nil
+			}
+			f.run(t, 3*time.Minute, nil, -1)
+			if sampleCount := f.run(t, time.Minute, nil, -1); sampleCount < test.minSampleCount {
+				t.Errorf("%s: c0 has %d of 600 samples, expected %d", name, sampleCount, test.minSampleCount)
+			}
+		})
+	}
+}
