@@ -114,7 +114,8 @@ copy it. The other sites are unchanged.`,
 		}
 		defer func() { _ = closeBackup() }()
 		if command.Flags().Changed("replace-site") {
-			if err := cluster.ReplaceSite(settings.DataDirectory, credential.Node, *replacedSite, backup); err != nil {
+			err := cluster.ReplaceSite(settings.DataDirectory, credential.Node, *replacedSite, settings.Topology, backup)
+			if err != nil {
 				return err
 			}
 			command.Printf("restored site %s; start the node\n", *replacedSite)

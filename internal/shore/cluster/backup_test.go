@@ -119,7 +119,7 @@ func TestReplaceSiteRestoresAPanickedSiteAndKeepsTheOthers(t *testing.T) {
 	requireOtherSite()
 	c.kill(1)
 	replaceSite := func(site string, data []byte) error {
-		return ReplaceSite(c.options[1].DataDirectory, clustertest.GetNodeName(1), site,
+		return ReplaceSite(c.options[1].DataDirectory, clustertest.GetNodeName(1), site, c.options[1].Topology,
 			BackupFile{bytes.NewReader(data)})
 	}
 	requireErrorText(t, replaceSite("east", backup), "holds no replica")
@@ -192,7 +192,7 @@ func TestReplaceSiteDoesNotMoveClusterTimeAhead(t *testing.T) {
 		c.waitForLeader()
 		c.commit(0, "later", 1)
 		c.kill(0)
-		return ReplaceSite(c.options[0].DataDirectory, clustertest.GetNodeName(0), testSite,
+		return ReplaceSite(c.options[0].DataDirectory, clustertest.GetNodeName(0), testSite, c.options[0].Topology,
 			BackupFile{bytes.NewReader(backup)})
 	}
 	expect.NoError(t, replaceSite(ahead))

@@ -121,33 +121,48 @@ func RaiseClusterTime(directory string, timeMs int64) error {
 }
 
 // ReplaceSite rolls one site back to a backup, on the stopped node called name. The site's other replicas then discard
-// their data and copy it. The node's other sites are unchanged.
-func ReplaceSite(directory, name, site string, backup Backup) error {
+// their data and copy it. The node's other sites are unchanged. The first site of topology brings the backup's catalog
+// along if the node has lost its copy, since a former replica on another node prevents the creation of a new one.
+func ReplaceSite(directory, name, site string, topology config.Topology, backup Backup) error {
 	return changeDisk(directory, func(disk *storage.Disk) error {
-		log := disk.FindLog(site)
-		if log == nil || log.Lineage == (storage.Lineage{}) {
+		if !hasLineage(disk, site) {
 			return fmt.Errorf("%s holds no replica of site %q to replace; use a twin that does", directory, site)
 		}
-		imports, err := backup.stage(disk, func(staged string) bool { return staged == site })
+		isFirstSite := len(topology.Sites) > 0 && topology.Sites[0].Name == site
+		imports, err := backup.stage(disk, func(staged string) bool {
+			isLostCatalog := isCatalog(staged) && hasLineage(disk, staged) && !hasSiteData(disk, staged)
+			return staged == site || isFirstSite && isLostCatalog
+		})
 		if err != nil {
 			return err
-		} else if len(imports) != 1 {
+		} else if !slices.ContainsFunc(imports, func(staged *storage.Import) bool { return staged.Site == site }) {
 			return fmt.Errorf("the backup does not hold site %q", site)
 		}
-		if err := checkBackupTime(disk, imports[0]); err != nil {
-			return err
-		}
-		// A crash must not leave the log with the backup's store, which lacks its entries.
-		core.DiscardStoppedLog(log, name, rand.Uint32())
-		if err := disk.Seal(disk.Clock).Commit(); err != nil {
-			return err
-		}
-		if err := imports[0].Install(); err != nil {
-			return fmt.Errorf("install site %q: %w", site, err)
-		}
-		core.SupersedeWithBackup(log, name, imports[0].Snapshot, time.Now().UnixMilli(), rand.Uint64())
-		return nil
+		return supersedeWithImports(disk, name, imports)
 	})
+}
+
+// supersedeWithImports starts a lineage from each of imports, which outranks that of its site's log.
+func supersedeWithImports(disk *storage.Disk, name string, imports []*storage.Import) error {
+	for _, staged := range imports {
+		if err := checkBackupTime(disk, staged); err != nil {
+			return err
+		}
+	}
+	// A crash must not leave a log with the backup's store, which lacks its entries.
+	for _, staged := range imports {
+		core.DiscardStoppedLog(disk.FindLog(staged.Site), name, rand.Uint32())
+	}
+	if err := disk.Seal(disk.Clock).Commit(); err != nil {
+		return err
+	}
+	for _, staged := range imports {
+		if err := staged.Install(); err != nil {
+			return fmt.Errorf("install site %q: %w", staged.Site, err)
+		}
+		core.SupersedeWithBackup(disk.FindLog(staged.Site), name, staged.Snapshot, time.Now().UnixMilli(), rand.Uint64())
+	}
+	return nil
 }
 
 // Backup is a BackupFile or a BackupDirectory.
@@ -204,6 +219,11 @@ func checkBackupTime(disk *storage.Disk, staged *storage.Import) error {
 	return fmt.Errorf("the backup of site %q would move cluster time %v ahead, which makes the values of all sites "+
 		"stale; check this machine's clock, wait that long, or use an earlier backup",
 		staged.Site, time.Duration(staged.Snapshot.TimeMs-nowMs)*time.Millisecond)
+}
+
+func hasLineage(disk *storage.Disk, site string) bool {
+	log := disk.FindLog(site)
+	return log != nil && log.Lineage != storage.Lineage{}
 }
 
 func hasSiteData(disk *storage.Disk, site string) bool {
