@@ -237,18 +237,18 @@ func listWitnesses(answers []witnessAnswer) (witnesses []catalog.Witness) {
 
 // answerWitness fails while the node's replica of the catalog can hold a revision that is not loaded yet.
 func (n *Node) answerWitness() ([]byte, error) {
-	isCurrent, hasData := false, false
+	isCurrent, isLoaded := false, true
 	if group := n.Cluster.GetCatalog(); group != nil {
 		ctx, cancel := context.WithTimeout(context.Background(), witnessBarrierTimeout)
 		defer cancel()
 		status := group.Status()
+		isLoaded = status.AppliedIndex >= max(status.CommitIndex, status.SnapshotIndex)
 		// The only voter, after a restore or a forced recovery, is not ready before a second twin has answered.
-		isOnlyVoter := len(status.Members) == 1 && status.AppliedIndex >= status.CommitIndex &&
-			getCatalog(group).GetHead().Number != 0
-		isCurrent, hasData = isOnlyVoter || status.Ready && group.Barrier(ctx) == nil, status.SnapshotIndex > 0
+		isOnlyVoter := len(status.Members) == 1 && isLoaded && getCatalog(group).GetHead().Number != 0
+		isCurrent = isOnlyVoter || status.Ready && group.Barrier(ctx) == nil
 	}
 	headNumber, runningNumber := n.getCatalogState().GetHead().Number, n.follower.GetRevision().GetNumber()
-	if hasData && headNumber == 0 && !isCurrent {
+	if !isLoaded && headNumber == 0 && !isCurrent {
 		return nil, errors.New("the twin's replica of the catalog is not ready")
 	}
 	answer := binary.AppendUvarint(nil, max(headNumber, runningNumber, n.installed.lastUsed.GetNumber()))

@@ -253,7 +253,6 @@ func TestRestoredSiteAcceptsNoTokenOfAnOutdatedDirectoryWithoutTheCatalog(t *tes
 
 func TestTwoTwinsConfirmARevisionThatReplacesTheThird(t *testing.T) {
 	o, _ := startRolloutSite(t)
-	// A catalog that has committed no revision yet confirms none without a quorum.
 	o.plan.Sites[0].Devices[0].Channels = "channels.csv"
 	o.applyBound(1)
 	o.run("3 of 3 twins", "rollout")
