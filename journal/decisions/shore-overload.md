@@ -61,5 +61,5 @@ counts of events in this table are reliable. I did not measure each change alone
 
 - Backfill takes 6 s to reach its full speed.
 - A silent twin is replaced 0.5 s later while its peers are overloaded.
-- After an overload that recurred, lanes can stay decimated for about two minutes.
+- After an overload that delayed entries by over 0.5 s and recurred, lanes can stay decimated for about two minutes.
 - Each status of a gateway has one more byte.

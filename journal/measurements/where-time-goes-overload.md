@@ -56,7 +56,7 @@ The link and point reads take four times as much on the collapsed twin.
 | d3dfd82d | No report within 190 s, 99.90, 99.98 | 67, 46 | 69, 85 |
 
 `high` shows no regression at this load, which is less than twice what fits, since nothing stayed shed. The later build takes about twice as long to
-backfill afterwards. The slower fall of the level after a relapse would explain that, but it was not traced.
+backfill afterwards. [The slower fall of the level](../bugs/cluster/overload-slow-fall-delays-backfill.md) after a relapse explains that.
 
 ## The table, with 8 cores
 

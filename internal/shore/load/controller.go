@@ -32,6 +32,8 @@ const (
 	// That factor halves in each slowdownHalfLife, and applies within slowdownRange stages of the relapse.
 	minRelapseFall, relapseFactor, maxSlowdown = 0.25, 8, 32
 	slowdownHalfLife, slowdownRange            = 30 * time.Second, 1
+	// A slow fall keeps backfill stopped after the overload has ended, so it needs a delay that threatens High.
+	minSlowdownDelay = 500 * time.Millisecond
 )
 
 // getDelayGain returns the stages per second by which each unit of the delay's error raises the level. Each change of a
@@ -56,6 +58,8 @@ type Controller struct {
 	timeAtShedding time.Duration
 	// peakStage is the stage after the last rise that a delay has caused. slowdown counts from 1 on.
 	peakStage, relapseStage, slowdown float64
+	// hasThreatenedHigh means that a delay has exceeded minSlowdownDelay since backfill was last allowed.
+	hasThreatenedHigh bool
 }
 
 // Update takes the next sample. It counts as one Interval however late it is, so a pause of the process adds nothing.
@@ -69,6 +73,7 @@ func (c *Controller) Update(sample Sample) {
 		c.timeAtShedding = 0
 	}
 	c.slowdown *= math.Exp2(-float64(Interval) / float64(slowdownHalfLife))
+	c.hasThreatenedHigh = c.hasThreatenedHigh || sample.Delay > minSlowdownDelay
 	excess := c.occupancy - targetOccupancy
 	delayError := min(float64(sample.Delay)/float64(maxDelay)-1, maxDelayError)
 	rate := getDelayGain(link.LoadStage(c.stage)) * delayError
@@ -105,10 +110,11 @@ func (c *Controller) degradeLanes(rate float64, limit link.LoadStage) {
 
 // lower subtracts one Interval at rate stages per second.
 func (c *Controller) lower(rate float64) {
-	if c.stage > float64(link.StageDecimateLow) && math.Abs(c.stage-c.relapseStage) < slowdownRange {
+	isNearRelapse := c.stage > float64(link.StageDecimateLow) && math.Abs(c.stage-c.relapseStage) < slowdownRange
+	if isNearRelapse && c.hasThreatenedHigh {
 		rate /= max(c.slowdown, 1)
 	} else if c.stage < float64(link.StageLengthenFrames) {
-		c.peakStage = 0
+		c.peakStage, c.hasThreatenedHigh = 0, false
 	}
 	c.stage = max(c.stage-rate*Interval.Seconds(), 0)
 }

@@ -1,10 +1,12 @@
 package load
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 // testTwin models a twin whose gateways follow its level a second late. Its work is in shares of its capacity.
@@ -121,4 +123,38 @@ func TestLevelDegradesNoLaneOnceAPausedTwinHasCaughtUp(t *testing.T) {
 			t.Errorf("with work %v, the level reached %d, and the backlog is %v", work, level, w.backlog)
 		}
 	}
+}
+
+func TestBackfillResumesSoonAfterAnOverloadThatDidNotThreatenHigh(t *testing.T) {
+	w := testTwin{highWork: 0.2, otherWork: 0.9, laneDelay: 8 * time.Second}
+	for range 60 {
+		if _, backlog := w.run(5 * time.Second); backlog > minSlowdownDelay {
+			t.Fatalf("the backlog reached %v after %d samples", backlog, len(w.levels))
+		}
+		relieved := w
+		relieved.levels, relieved.queue = slices.Clone(w.levels), slices.Clone(w.queue)
+		relieved.highWork, relieved.otherWork = 0.05, 0.2
+		if relieved.run(20 * time.Second); relieved.GetLevel() != 0 {
+			t.Fatalf("the level is %d 20 s after an overload of %d samples; expected 0", relieved.GetLevel(), len(w.levels))
+		}
+	}
+}
+
+func TestBackfillResumesSoonAfterAnOverloadThatThreatenedHigh(t *testing.T) {
+	w := testTwin{highWork: 0.05, otherWork: 1.6, laneDelay: 8 * time.Second}
+	w.run(50 * time.Second)
+	w.otherWork = 0.2
+	w.run(20 * time.Second)
+	level := w.GetLevel()
+	w.run(70 * time.Second)
+	expect.Equal(t, "the level after 90 s", w.GetLevel(), 0)
+	expect.Failure(t, level.GetBackfillShare() == 0, "the level is %d after 20 s", level)
+}
+
+func TestSteadyShortageMakesHighStaleOnlyAtItsOnset(t *testing.T) {
+	w := testTwin{highWork: 0.05, otherWork: 2.3, laneDelay: 8 * time.Second}
+	w.run(15 * time.Second)
+	expect.Equal(t, "the backlog after the onset", w.backlog, 0)
+	_, backlog := w.run(10 * time.Minute)
+	expect.Failure(t, backlog > staleDelay, "the backlog reached %v", backlog)
 }
