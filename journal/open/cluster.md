@@ -18,6 +18,31 @@ does. The same runs, with A and R exchanged in the second, show that a site cann
 while R is down, and serve with A and R while B is down. [Exclusion](../decisions/crash-during-maintenance.md) chooses the
 former, so once R has been down for a second, neither peer alone suffices for it.
 
+### A wiped voter is no witness
+
+1. Twins 1 to 3 hold a site. twin-1 crashes, twin-3 loses its disk, and the unrelated twin-4 is down.
+2. twin-2 is cut off. The site moves from twin-3 to twin-4, and saves a reading. Then twin-1's disk is rolled back, twin-3 loses its disk, which
+   holds no replica, and twin-4 goes down.
+
+Twins 1 to 3 have the same disks and messages in both, and the site has had one disk fault in run 2. So twin-1 must wait for twin-4 in both.
+I tried excusing a placed voter that answers with a new ID and no data. That passed run 1, `TestTwinThatCrashesAsAnotherIsWipedWaitsForNoUnrelatedTwin`,
+and lost saved entries in run 2, `TestP3RolledBackReplicaTakesNoWipedFormerVoterForAWitness`. With three twins, nobody else is awaited.
+
+### Two crashed twins wait for the replacement of the third
+
+1. twin-3 is lost, and twins 1 and 2 crash. They get a plan that replaces twin-3 by twin-4, which has never run.
+2. twin-2 is down. The site moves to twin-4 under that plan, and saves a reading. twin-1's disk is rolled back, and twins 1 and 2 get the plan again.
+
+Only twin-4 can tell these apart. I tried letting a removed voter count as lost instead of moved. `TestP3RolledBackReplicaTakesNoStaleVoterForTheWitnessOfARetiredOne`, which is
+run 2, and two related tests then failed. `backup-replacing-lost-twin-leaves-site-down` is run 1. An empty twin-4 ends the wait.
+
+### A credential that 0.5.0 has issued in another directory cannot be revoked
+
+A revocation is a serial number, which is random. After `apply --revoke` of 0.5.0, I searched the manifests and objects of the revision for the
+new one, and none has it. It is only in the other directory and on the node, which can be offline. So two runs that differ in that number look the same to
+this directory and to every twin. Revoking every certificate of a name but one would need no number, but nodes of 0.5.0 cannot parse that, and would still accept the credential.
+The overwrite therefore fails, and names the remedy (`TestOverwriteRevokesACredentialThatTheRevisionInForceDoesNotName`).
+
 ### Right clocks do not undo a start ahead that no gateway witnessed (J19)
 
 1. The twins are down for 24 hours, start an hour ahead, and restart with right clocks.
@@ -54,6 +79,29 @@ the floor has passed, or its wall clock is corrected. A run with right wall cloc
 
 An independent, model-made test ran the steady shortage of [the oscillation's entry](../bugs/cluster/overload-level-oscillates.md) again, at idle priority on shared CPUs. `high` was blind for 2.7 and 16.1 s. On reserved CPUs, one run passed and one was blind once for 3.8 s, so that fix is incomplete.
 
+Two runs with the controller traced, on a busy machine, showed two causes.
+
+| Cause | Evidence | Attempt |
+| --- | --- | --- |
+| The first fall of the level is not slowed, so the overload returns once. | In the model, the backlog then reaches 1.6 s (`TestSteadyShortageMakesHighStaleOnlyAtItsOnset`). | Slowing the first fall through decimation 8 times left 0.3 s, and 32 times left none. But backfill then resumed 30 or 67 s after an overload of 5 s, instead of 10 s. Not kept, since the other cause remains. |
+| Work that no lane can give up takes seconds on 6% of a core. | A garbage collection took 0.8 to 1.5 s. Delays of over 2 s began while `normal` and `low` were both decimated already. | None: no level changes it. |
+
+## Backfill after an overload that delayed `high`
+
+If such an overload has recurred, the level falls slowly, and backfill resumes up to about a minute after the load has gone
+(`TestBackfillResumesSoonAfterAnOverloadThatThreatenedHigh`). [The milder case](../bugs/cluster/overload-slow-fall-delays-backfill.md) is fixed. I looked for a threshold of
+occupancy that ends the slow fall. A fleet's twin whose load had gone was at 2 to 10%, and one site's twin under a lasting shortage, with its lanes decimated, at 1 to 5%
+for tens of seconds. So only restoring the lanes tells them apart, and a wrong guess blinds `high`.
+
+## Three replicas that all differ
+
+[Mass divergence](../decisions/mass-divergence.md) has the cause. Without the limit on rebuilds, `TestSiteServesWhenManyDevicesAndTwoReplicasDiverge` no longer fails. But
+each refused block of `high` then stalls the site for 0.08 to 0.11 s, and one of `normal` for 0.2 to 0.3 s (`BenchmarkRefusal`, on a busy machine). Diverged devices alone would then make a site
+stale, which is far likelier than memory faults on two twins within 5 s, so the limit stays.
+
+Each replica could instead replay from its snapshot. But a replay only overwrites the store, so what a corrupt replica wrote under other keys can remain, and no
+digest covers that. A safe fix makes a replica whose replay differs from its first result verify the third, and then copy it. That is a new state of recovery.
+
 ## Run without a finding (J73)
 
 | Subject | Run |
@@ -70,7 +118,6 @@ These come from reading, unless a row says otherwise. Each costs availability or
 | --- | --- |
 | After an upgrade, the only replica with the agreed state dies before the others have copied it | The site waits for it, or for `recover`. Adopting another state automatically needs a new epoch, because the agreed one was served. |
 | Three twins with 1,000 new sites do not become ready within 90 s | This one was reproduced, on a busy machine. One mutex serializes a node's sites, each call flushes all replicas, and sites are found by linear search; the profile showed that lock's holders using over half a core, out of 1.1. Skipping the excision of empty stores at the 2,000 first transfers did not help. It needs work per active site only. |
-| Three replicas that all differ stop the site ([mass divergence](../decisions/mass-divergence.md)) | Each could replay from its snapshot by itself. But a replay only overwrites the store, so what a corrupt replica wrote under other keys can remain, and no digest covers that. A safe fix makes a replica whose replay differs from its first result verify the third, and then copy it. That is a new state of recovery, for three faults within 5 s. |
 | A leader does not truncate its log during a transfer | A limit would keep a slow transfer from ever finishing. |
 
 J52 to J55, J57 to J61, the device in J62, and D16 were not reproduced.
@@ -93,10 +140,4 @@ The report of a shed lane's reading in no gap belongs to [the rows](rows.md).
 
 | Lead | State |
 | --- | --- |
-| If all three replicas of the catalog lose their disks seconds after it has left a fourth twin, `restore --replace-site` succeeds, but `/readyz` and `rollout` keep failing. | By reading, the fourth twin's former copy keeps a new catalog from being created. `status` names the catalog. `recover` on that twin was not tried. |
 | During a return to 0.5.0 by a restore, a twin that came back with an activated site made the others exit. | Seen once. It is the documented refusal of an active capability. |
-
-## A catalog without a revision
-
-`TestTwoTwinsConfirmARevisionThatReplacesTheThird` hung once while it killed all twins right after their first start. By reading, a catalog that
-has committed no revision confirms no installed one without its quorum. That was not reproduced, and the test now makes a rollout first.

@@ -79,6 +79,16 @@ func TestRevocationFailsIfTheRevisionInForceNamesNoCredentials(t *testing.T) {
 	expectText(t, fmt.Sprint(err), "the credential of fenmark/wtg1 cannot be revoked here")
 }
 
+// Release 0.5.0 signs revisions without holders.
+func TestOverwriteRevokesACredentialThatTheRevisionInForceDoesNotName(t *testing.T) {
+	current, stale := createCopies(t)
+	change, err := prepareOverwrite(stale, renumber(current, applyRevision(current, wtg1), false), wtg1)
+	if err == nil {
+		expect.Equal(t, "is revoked", change.state.isRevoked(readSerial(current, wtg1)), true)
+	}
+	expect.Failure(t, strings.Contains(fmt.Sprint(err), "cannot be revoked here"), "%v", err)
+}
+
 func TestCredentialThatIsIssuedDuringARotationRequestsNoKey(t *testing.T) {
 	directory := expect.Must(createDeployment(t, channelList))
 	start := expect.Must(AdvanceRotation(directory, applyRevision(directory), nil, true)).Change
