@@ -114,7 +114,8 @@ copy it. The other sites are unchanged.`,
 		}
 		defer func() { _ = closeBackup() }()
 		if command.Flags().Changed("replace-site") {
-			err := cluster.ReplaceSite(settings.DataDirectory, credential.Node, *replacedSite, settings.Topology, backup)
+			err := cluster.ReplaceSite(settings.DataDirectory, credential.Node, *replacedSite, settings.Topology,
+				backup)
 			if err != nil {
 				return err
 			}

@@ -24,9 +24,10 @@ func TestTwinIsAWitnessWhileItsCatalogHasNeitherARevisionNorAQuorum(t *testing.T
 	var options cluster.Options
 	for index := range nodes {
 		options = cluster.Options{
-			DataDirectory: t.TempDir(), Topology: clustertest.NewTopology(addresses, clustertest.NewSite("north", 0, 1, 2)),
-			Credential: issuer.Issue(pki.RoleTwin, "", clustertest.GetNodeName(index)),
-			Logger:     slog.New(slog.DiscardHandler), HasCatalog: true,
+			DataDirectory: t.TempDir(),
+			Topology:      clustertest.NewTopology(addresses, clustertest.NewSite("north", 0, 1, 2)),
+			Credential:    issuer.Issue(pki.RoleTwin, "", clustertest.GetNodeName(index)),
+			Logger:        slog.New(slog.DiscardHandler), HasCatalog: true,
 			NewStateMachine: func(string, store.Store) cluster.StateMachine { return catalog.NewMachine() },
 		}
 		nodes[index] = expect.Must(cluster.Open(options))

@@ -31,8 +31,8 @@ func (c *testCluster) commitToCatalog(index int, command string) (commands []str
 func (c *testCluster) replaceTestSite(index int, backup []byte) {
 	c.kill(index)
 	options := c.options[index]
-	expect.NoError(c.test, ReplaceSite(options.DataDirectory, clustertest.GetNodeName(index), testSite, options.Topology,
-		BackupFile{bytes.NewReader(backup)}))
+	expect.NoError(c.test, ReplaceSite(options.DataDirectory, clustertest.GetNodeName(index), testSite,
+		options.Topology, BackupFile{bytes.NewReader(backup)}))
 	c.start(index)
 }
 

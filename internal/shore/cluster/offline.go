@@ -160,7 +160,8 @@ func supersedeWithImports(disk *storage.Disk, name string, imports []*storage.Im
 		if err := staged.Install(); err != nil {
 			return fmt.Errorf("install site %q: %w", staged.Site, err)
 		}
-		core.SupersedeWithBackup(disk.FindLog(staged.Site), name, staged.Snapshot, time.Now().UnixMilli(), rand.Uint64())
+		log := disk.FindLog(staged.Site)
+		core.SupersedeWithBackup(log, name, staged.Snapshot, time.Now().UnixMilli(), rand.Uint64())
 	}
 	return nil
 }

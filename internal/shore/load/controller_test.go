@@ -135,7 +135,8 @@ func TestBackfillResumesSoonAfterAnOverloadThatDidNotThreatenHigh(t *testing.T) 
 		relieved.levels, relieved.queue = slices.Clone(w.levels), slices.Clone(w.queue)
 		relieved.highWork, relieved.otherWork = 0.05, 0.2
 		if relieved.run(20 * time.Second); relieved.GetLevel() != 0 {
-			t.Fatalf("the level is %d 20 s after an overload of %d samples; expected 0", relieved.GetLevel(), len(w.levels))
+			t.Fatalf("the level is %d 20 s after an overload of %d samples; expected 0",
+				relieved.GetLevel(), len(w.levels))
 		}
 	}
 }
