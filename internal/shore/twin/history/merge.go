@@ -74,18 +74,28 @@ func mergeSamples(merged, samples []Sample) []Sample {
 	return unique
 }
 
-// canBeCopyOf reports whether some reading agrees with both samples.
+// canBeCopyOf reports whether some reading agrees with both samples, which have one identity. A lane that resumes
+// under a new channel list repeats a reading of the former one, but only a scope shows that they are one reading.
 func (s *Sample) canBeCopyOf(other Sample) bool {
 	const roundingMargin = 1 + 0x1p-40
-	if s.Quality.GetReported() != other.Quality.GetReported() || s.schemaIndex != other.schemaIndex {
+	if s.Quality.GetReported() != other.Quality.GetReported() ||
+		s.schemaIndex != other.schemaIndex && (s.origin == 0 || s.Kind != other.Kind) {
 		return false
 	}
 	distance := math.Abs(s.Value.Float() - other.Value.Float())
 	return s.Value == other.Value || s.Kind == schema.Float && distance <= (s.Bound+other.Bound)*roundingMargin
 }
 
-// chooseCopy returns the tighter sample, or else the live one, on which clients may have acted.
+// chooseCopy returns the tighter sample, or else the live one, on which clients may have acted. Of two
+// definitions it keeps the one under which the reading was written: that of backfill, or else the first.
 func chooseCopy(first, second Sample) Sample {
+	if first.schemaIndex != second.schemaIndex {
+		if first.isBackfill() == second.isBackfill() && second.schemaIndex < first.schemaIndex ||
+			second.isBackfill() && !first.isBackfill() {
+			return second
+		}
+		return first
+	}
 	if second.Bound < first.Bound || second.Bound == first.Bound && first.isBackfill() && !second.isBackfill() {
 		return second
 	}

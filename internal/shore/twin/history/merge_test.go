@@ -29,6 +29,10 @@ func TestP3MergeKeepsOneSamplePerReading(t *testing.T) {
 		return sample
 	}
 	result := func(value, bound float64) Sample { return live(value, bound, 0) }
+	redefined := func(sample Sample) Sample {
+		sample.schemaIndex = 1
+		return sample
+	}
 	noData := func(bound float64) Sample { return Sample{TimeMs: 1, Quality: schema.NoData, Bound: bound} }
 	for name, test := range map[string]struct{ samples, expected []Sample }{
 		"copy with an equal bound":      {[]Sample{live(5, 1, 7), backfill(6, 1, 7)}, []Sample{result(5, 1)}},
@@ -47,6 +51,14 @@ func TestP3MergeKeepsOneSamplePerReading(t *testing.T) {
 		"corrected twice, beside another run": {
 			[]Sample{live(5, 1, 7), correction(6, 65535), backfill(5, 1, 7), correction(4, 65538), live(9, 1, 8)},
 			[]Sample{result(4, 1), result(9, 1)},
+		},
+		"resumed under a later list": {[]Sample{redefined(live(5, 1, 7)), backfill(6, 1, 7)}, []Sample{result(6, 1)}},
+		"resumed under an earlier list": {
+			[]Sample{live(5, 1, 7), redefined(backfill(6, 1, 7))}, []Sample{redefined(result(6, 1))},
+		},
+		"live under two lists": {[]Sample{redefined(live(5, 1, 7)), live(6, 1, 7)}, []Sample{result(6, 1)}},
+		"two lists without a scope": {
+			[]Sample{live(5, 1, 0), redefined(backfill(6, 1, 0))}, []Sample{result(5, 1), redefined(result(6, 1))},
 		},
 		"corrections 33,000 rows apart": {[]Sample{correction(6, 1), correction(4, 33_001)}, []Sample{result(4, 1)}},
 		"corrections 2^32 rows apart":   {[]Sample{correction(6, 2), correction(4, 1<<32+1)}, []Sample{result(4, 1)}},
