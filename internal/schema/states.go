@@ -2,6 +2,7 @@ package schema
 
 import (
 	"iter"
+	"maps"
 	"strings"
 )
 
@@ -10,6 +11,20 @@ const StateSeparators = "|;,"
 
 // IsCode reports whether the channel's numbers stand for states, so that they have no sum, mean or deviation.
 func (c *Channel) IsCode() bool { return c.States != "" && c.Bound == 0 && !c.IsCounter }
+
+// KeepsStatesOf reports whether each state of previous has the same name and number in c.
+func (c *Channel) KeepsStatesOf(previous *Channel) bool {
+	if c.States == previous.States {
+		return true
+	}
+	numbers := maps.Collect(SplitStates(c.States))
+	for name, number := range SplitStates(previous.States) {
+		if numbers[name] != number {
+			return false
+		}
+	}
+	return true
+}
 
 // SplitStates yields the name and the number, as text, of each pair in a Channel.States.
 func SplitStates(states string) iter.Seq2[string, string] {

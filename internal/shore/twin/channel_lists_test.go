@@ -7,6 +7,7 @@ import (
 
 	"twinsync.example/twinsync/internal/base/calendar"
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/protocol/capability"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/history"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -41,4 +42,36 @@ func TestChannelListsAreLimitedByTheirTotalSize(t *testing.T) {
 		protocol.Refused)
 	expect.Equal(t, "status of a known list", f.register(device.restart(t, newTestChannels())).Status,
 		protocol.Accepted)
+}
+
+func TestLiveCodeOutlastsOnlyAnEditThatKeepsItsStates(t *testing.T) {
+	for name, test := range map[string]struct {
+		states            string
+		isRemovedInterim  bool
+		capabilities      capability.Set
+		expectedIsPresent bool
+	}{
+		"renumbered":               {"Stopped=0;Idle=1;Running=2", false, capability.RoughLosses, false},
+		"renumbered while removed": {"Stopped=0;Idle=1;Running=2", true, capability.RoughLosses, false},
+		"appended":                 {"Running=1;Stopped=0;Idle=2", false, capability.RoughLosses, true},
+		"appended while removed":   {"Running=1;Stopped=0;Idle=2", true, capability.RoughLosses, true},
+		"beside a twin of 0.5.0":   {"Stopped=0;Idle=1;Running=2", false, 0, true},
+	} {
+		f := newFixture(t, Options{})
+		f.applyInput(Input{Capabilities: test.capabilities})
+		device := f.addDevice("a")
+		register := func(states string, channelCount int) {
+			channels := newTestChannels()
+			channels[3].States = states
+			device = device.restart(t, channels[:channelCount])
+			expect.Equal(t, "status", f.register(device).Status, protocol.Accepted)
+		}
+		register("Stopped=0;Running=1", 4)
+		f.runLive(device.startSegment(schema.High, false), tickMs)
+		if test.isRemovedInterim {
+			register("", 3)
+		}
+		register(test.states, 4)
+		expect.Equal(t, name, f.getValue("a", "counter").Quality.IsGood(), test.expectedIsPresent)
+	}
 }

@@ -3,7 +3,6 @@ package twin
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/codec"
@@ -133,8 +132,9 @@ func (d *deviceState) copyLaneValues(priority schema.Priority) LaneValues {
 	return LaneValues{Device: d.info, Priority: priority, Values: values, overrides: source.overrides}
 }
 
-// replaceSchema switches to the channel list of info. Streams keep their state by name.
-func (d *deviceState) replaceSchema(info *Device) {
+// replaceSchema switches to the channel list of info. Streams keep their state by name. Without comparesStates, as in
+// 0.5.0, a value also outlasts a change of its channel's states.
+func (d *deviceState) replaceSchema(info *Device, comparesStates bool) {
 	var previous *schema.Schema
 	if d.info != nil {
 		previous = d.info.Schema
@@ -156,9 +156,14 @@ func (d *deviceState) replaceSchema(info *Device) {
 	for index, channel := range info.Schema.Channels {
 		stream := d.retired[channel.Name]
 		delete(d.retired, channel.Name)
-		if stream.value.Quality != schema.Absent && !channel.CanHoldValueOf(&schema.Channel{
-			Kind: stream.kind, Unit: stream.unit, TimeResolution: d.getHeldResolution(previous, channel.Name),
-		}) {
+		contradicts := func(held schema.Channel) bool {
+			if held.Kind, held.Unit = stream.kind, stream.unit; !comparesStates {
+				held.States = ""
+			}
+			return !channel.CanHoldValueOf(&held)
+		}
+		if stream.value.Quality != schema.Absent &&
+			slices.ContainsFunc(d.listHeldDefinitions(previous, channel.Name), contradicts) {
 			// The old number would be wrong under the new definition. The origin makes it stale.
 			stream.value = Value{AsOfMs: stream.value.AsOfMs, Quality: schema.NoData}
 		}
@@ -171,20 +176,20 @@ func (d *deviceState) replaceSchema(info *Device) {
 	info.FormerChannels = slices.Sorted(maps.Keys(d.retired))
 }
 
-// getHeldResolution returns an upper bound of the time resolution of the value that a stream has held
-// under the channel list previous, or since an earlier list if previous lacks the stream.
-func (d *deviceState) getHeldResolution(previous *schema.Schema, name string) (resolution time.Duration) {
+// listHeldDefinitions returns the definitions that a stream's value can have: that in the channel list previous, or
+// those in all other lists if previous lacks the stream.
+func (d *deviceState) listHeldDefinitions(previous *schema.Schema, name string) (definitions []schema.Channel) {
 	for _, channels := range d.schemas {
 		index, found := channels.FindChannel(name)
 		if !found {
 			continue
 		}
 		if channels.Hash == previous.Hash {
-			return channels.Channels[index].TimeResolution
+			return channels.Channels[index : index+1]
 		}
-		resolution = max(resolution, channels.Channels[index].TimeResolution)
+		definitions = append(definitions, channels.Channels[index])
 	}
-	return resolution
+	return definitions
 }
 
 func (d *deviceState) isOwner(incarnation uint64) bool {

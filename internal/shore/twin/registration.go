@@ -240,7 +240,8 @@ func (i *ingester) acceptRegistration(device *deviceState, request registration,
 			i.entry.replacedDevices = append(i.entry.replacedDevices, device.info)
 		}
 		interrupted := device.listInterruptedChannels()
-		if device.replaceSchema(info); i.capabilities.Has(capability.RoughLosses) {
+		hasRoughLosses := i.capabilities.Has(capability.RoughLosses)
+		if device.replaceSchema(info, hasRoughLosses); hasRoughLosses {
 			device.markInterruptedChannels(interrupted)
 		}
 		device.startLegacyList()
