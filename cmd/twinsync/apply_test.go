@@ -48,3 +48,15 @@ func TestApplyDeletesHistoryOnlyWithConfirmation(t *testing.T) {
 		}
 	}
 }
+
+func TestInitNamesTheSourceFlagForAListThatNeedsTopics(t *testing.T) {
+	channels := filepath.Join(t.TempDir(), "tags.csv")
+	expect.NoError(t, os.WriteFile(channels,
+		[]byte("channel,bound,max_bound,priority,address,topic\na,1,2,high,x,park/a\nb,1,2,high,x,park/b\n"), 0o600))
+	root := newRootCommand()
+	root.SetArgs([]string{"init", "--site", "s", "--channels", channels, "--twins", "a,b,c", "--gateways", "g",
+		"--devices", "d", "--dir", filepath.Join(t.TempDir(), "deployment")})
+	if err := root.Execute(); err == nil || !strings.Contains(err.Error(), "--source") {
+		t.Errorf("the error is %v, expected one that names --source", err)
+	}
+}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/deploy"
+	"twinsync.example/twinsync/internal/schema/record"
 )
 
 // emulatorPortOffset separates the link emulator's ports from those of twins on the same host.
@@ -34,6 +36,9 @@ func newInitCommand() *cobra.Command {
 			plan := deploy.NewPlan(site, twinHosts, gatewayHosts)
 			emulator := routeThroughEmulator(plan, emulatorHost)
 			result, err := deploy.Create(directory, plan, map[string]string{group.Channels: channels})
+			if group.Source.URL == "" && errors.Is(err, record.ErrDuplicateAddress) {
+				return fmt.Errorf("%w on standard input; for a list with topics, members or units, set --source", err)
+			}
 			if err == nil && emulatorHost != "" {
 				err = config.Save(filepath.Join(directory, "link", "config.yaml"), emulator)
 			}

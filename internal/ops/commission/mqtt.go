@@ -3,13 +3,16 @@ package commission
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
 	"twinsync.example/twinsync/internal/edge/source"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/schema/record"
+	"twinsync.example/twinsync/internal/schema/table"
 )
 
 // discoverMessages is discoverTags for MQTT. settings is proposed, completed and with the name of the machine.
@@ -31,7 +34,11 @@ func discoverMessages(
 		}
 		tags = append(tags, newTag(path, map[string]string{"address": t.Address, "topic": t.Topic, "unit": t.Unit}))
 	}
-	if field, names := findIdentity(found, options.Device); field != "" && !options.IsOneDevice {
+	valuesByField := listIdentityValues(found)
+	if err := checkNumericIdentities(valuesByField, options); err != nil {
+		return nil, nil, err
+	}
+	if field, names := findIdentity(valuesByField, options.Device); field != "" && !options.IsOneDevice {
 		proposed.Filter = map[string]string{field: config.DevicePlaceholder}
 		maps.Copy(proposed.Filter, options.Source.Filter)
 		devices = names
@@ -51,9 +58,8 @@ func discoverMessages(
 	return tags, devices, nil
 }
 
-// findIdentity returns a field that has several values beside one tag, and all its values. It prefers one that is named
-// after a machine, and then the one with the most values. If device is not empty, it must be among them.
-func findIdentity(tags []source.TopicTag, device string) (field string, names []string) {
+// listIdentityValues returns the sorted values of each identity field that has several beside one tag.
+func listIdentityValues(tags []source.TopicTag) map[string][]string {
 	valuesByField := map[string][]string{}
 	for _, t := range tags {
 		for name, values := range t.Identities {
@@ -62,8 +68,35 @@ func findIdentity(tags []source.TopicTag, device string) (field string, names []
 			}
 		}
 	}
+	for name, values := range valuesByField {
+		valuesByField[name] = slices.Compact(slices.SortedFunc(slices.Values(values), compareNames))
+	}
+	return valuesByField
+}
+
+var numberPrefix = regexp.MustCompile(`^[-+]?\d`)
+
+// checkNumericIdentities refuses a field whose values can as well number messages or repeat a reading, unless its name
+// or options show that it names machines.
+func checkNumericIdentities(valuesByField map[string][]string, options *Options) error {
 	for _, name := range slices.Sorted(maps.Keys(valuesByField)) {
-		values := slices.Compact(slices.SortedFunc(slices.Values(valuesByField[name]), compareNames))
+		values := valuesByField[name]
+		if !record.IsMachineName(name) && slices.ContainsFunc(values, numberPrefix.MatchString) &&
+			!slices.Contains(options.Source.Mapping[table.RoleIdentity], name) &&
+			!slices.Contains(values, options.Device) {
+			return fmt.Errorf("the field %q has %d values, such as %q and %q; if they name machines, add it to "+
+				"mapping.identity, and otherwise to mapping.ignore, as in --set 'mapping: {ignore: [%[1]q]}'",
+				name, len(values), values[0], values[1])
+		}
+	}
+	return nil
+}
+
+// findIdentity returns one of the fields, and its values. It prefers one that is named after a machine, and then the
+// one with the most values. If device is not empty, it must be among them.
+func findIdentity(valuesByField map[string][]string, device string) (field string, names []string) {
+	for _, name := range slices.Sorted(maps.Keys(valuesByField)) {
+		values := valuesByField[name]
 		isBetter := len(values) > len(names)
 		if field != "" && record.IsMachineName(name) != record.IsMachineName(field) {
 			isBetter = record.IsMachineName(name)

@@ -1,11 +1,15 @@
 package record
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
 	"twinsync.example/twinsync/internal/schema/table"
 )
+
+// ErrDuplicateAddress is wrapped if two channels read the same field of a record.
+var ErrDuplicateAddress = errors.New("both have the address")
 
 // matchKind says how closely a name matches an address. The closest of a record's names is taken.
 type matchKind uint8
@@ -43,8 +47,8 @@ func newAddressIndex(channels []Channel, selection []int, matchesNames bool) (*a
 	for _, index := range selection {
 		channel := &channels[index]
 		if other, exists := x.exact[channel.Address]; exists {
-			return nil, fmt.Errorf("the channels %q and %q both have the address %q",
-				channels[other.channel].Name, channel.Name, channel.Address)
+			return nil, fmt.Errorf("the channels %q and %q %w %q",
+				channels[other.channel].Name, channel.Name, ErrDuplicateAddress, channel.Address)
 		}
 		x.exact[channel.Address] = match{index, exactMatch}
 		key, found := table.NormalizeName(channel.Address), match{index, looseMatch}
