@@ -131,7 +131,7 @@ func (r *renderer) prepare(directory string, plan *Plan) (*Change, error) {
 	if err := r.render(plan); err != nil {
 		return nil, err
 	}
-	signed, isNew, err := r.signRevision(directory)
+	signed, err := r.signRevision(directory)
 	if err != nil {
 		return nil, err
 	}
@@ -141,8 +141,9 @@ func (r *renderer) prepare(directory string, plan *Plan) (*Change, error) {
 	if err := r.addRevisionFiles(directory, signed); err != nil {
 		return nil, err
 	}
-	if isNew && r.earlierPlan == 0 {
-		if err := archivePlan(change.files, plan, signed.Number); err != nil {
+	// A change of the local keys alone makes no revision, and a rotation must still render it.
+	if r.earlierPlan == 0 {
+		if err := archivePlan(change.files, plan, signed.Plan); err != nil {
 			return nil, err
 		}
 	}

@@ -53,12 +53,12 @@ func getAuthor() string {
 }
 
 // signRevision returns the applied revision of directory if the draft equals it, and otherwise a new one.
-func (r *renderer) signRevision(directory string) (_ *revision.Revision, isNew bool, _ error) {
+func (r *renderer) signRevision(directory string) (*revision.Revision, error) {
 	// An earlier release wrote none, and a damaged one is replaced.
 	applied, _ := config.ReadRevision(filepath.Join(directory, revisionName), r.authority)
 	if applied != nil && applied.Number == r.previous.Topology.Generation && r.earlierPlan == 0 {
 		if draft, err := applied.NewDraft(r.authority); err == nil && draft.IsEqual(r.draft) {
-			return applied, false, nil
+			return applied, nil
 		}
 	}
 	r.previous.addKnownRevision(applied)
@@ -66,8 +66,7 @@ func (r *renderer) signRevision(directory string) (_ *revision.Revision, isNew b
 	if r.earlierPlan != 0 {
 		header.Plan, header.IsUndo = r.earlierPlan, r.isUndo
 	}
-	signed, err := r.draft.Sign(header, r.authority)
-	return signed, true, err
+	return r.draft.Sign(header, r.authority)
 }
 
 // addRevisionFiles gives each node its part of signed. A gateway or a device keeps a file with the same content.
