@@ -40,7 +40,7 @@ type servedRevision struct {
 func (n *Node) setServedRevision(state protocol.RevisionState, inUse *revision.Revision) {
 	n.served.Store(&servedRevision{state, inUse, sync.OnceValue(func() (sites map[string]*revision.Revision) {
 		if inUse != nil {
-			sites, _ = inUse.ListSites(n.credential) // checkRevision has passed.
+			sites, _ = inUse.ListSites(n.credential.GetTrustWithRetired()) // checkRevision has passed.
 		}
 		return sites
 	})})
@@ -49,7 +49,7 @@ func (n *Node) setServedRevision(state protocol.RevisionState, inUse *revision.R
 // checkRevision fails if the node could not give every gateway and device its part of settings' revision.
 func (n *Node) checkRevision(settings *config.Twin) (err error) {
 	if inUse := settings.GetRevision(); inUse != nil {
-		_, err = inUse.ListSites(n.credential)
+		_, err = inUse.ListSites(n.credential.GetTrustWithRetired())
 	}
 	return err
 }

@@ -56,6 +56,20 @@ func TestRotationReplacesEveryCredentialAndTheAuthorityWithoutALogin(t *testing.
 	o.waitForBound(speedStream, 1)
 }
 
+// A crash can leave a twin with the new authority alone, and a cached revision of the former one.
+func TestTwinStartsWithACachedRevisionOfARetiredAuthority(t *testing.T) {
+	o, _ := startRolloutSite(t)
+	o.run("Give every client the new ca.pem", "rollout", "rotate", "--authority")
+	cachePath := o.getPath("twin-1", "credential.pem.revision")
+	cached := expect.Must(os.ReadFile(cachePath))
+	o.run("The former authority is retired", "rollout", "rotate")
+	o.stopNode("twin-1", syscall.SIGKILL)
+	expect.NoError(t, os.WriteFile(cachePath, cached, 0o600))
+	o.startTwin("twin-1")
+	o.applyBound(1)
+	o.run("3 of 3 twins", "rollout")
+}
+
 func TestRotationWaitsForAnOfflineDeviceAndRefusesACopiedCredential(t *testing.T) {
 	o, pump := startRolloutSite(t)
 	stolen := o.copyNode(deviceNode, "stolen")

@@ -84,21 +84,26 @@ func newNodeLoader(path string, file NodeFile) (*nodeLoader, error) {
 	return l, nil
 }
 
-// setTrust checks the first revision with firstVerifier.
-func (l *nodeLoader) setTrust(verifier, firstVerifier revision.Verifier, name pki.Name) {
+// setTrust takes the verifier of the first and the cached revision.
+func (l *nodeLoader) setTrust(verifier revision.Verifier, name pki.Name) {
 	l.verifier, l.name = verifier, name
 	if l.firstPath != "" {
-		l.first, l.firstErr = ReadRevision(l.firstPath, firstVerifier)
+		l.first, l.firstErr = ReadRevision(l.firstPath, verifier)
 	}
 }
 
 func (l *nodeLoader) loadCredential() error {
 	credential, err := pki.LoadRole(l.credentialPath, l.role)
-	if err == nil {
-		// The directory can be from before the replacement of the authority.
-		l.setTrust(credential, credential.Join(credential.InstalledTrust), credential.Name)
+	if err != nil {
+		return err
 	}
-	return err
+	// A node takes the new authority even from a revision that it refuses, so either file can have a former one.
+	l.setTrust(credential.GetTrustWithRetired(), credential.Name)
+	if l.first.GetNumber() > credential.GetAuthoritiesRevision() {
+		// An outdated directory must not bring a retired authority back.
+		l.first, l.firstErr = ReadRevision(l.firstPath, credential.Join(credential.InstalledTrust))
+	}
+	return nil
 }
 
 // ReadRevision verifies the revision in the file at path.
@@ -183,7 +188,7 @@ func LoadFirst(path string, file NodeFile, verifier revision.Verifier, name pki.
 	if err != nil {
 		return err
 	}
-	if l.setTrust(verifier, verifier, name); l.first == nil {
+	if l.setTrust(verifier, name); l.first == nil {
 		return errors.Join(l.firstErr, completeFile(path, file))
 	}
 	return l.loadRevision(l.first, file)

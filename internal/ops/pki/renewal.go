@@ -30,6 +30,8 @@ type renewal struct {
 	// Authorities is from the revision with AuthoritiesRevision. It replaces the installed ones unless it is empty.
 	Authorities         [][]byte `json:"authorities,omitempty"`
 	AuthoritiesRevision uint64   `json:"authorities_revision,omitempty"`
+	// RetiredAuthorities holds those that have left Authorities.
+	RetiredAuthorities [][]byte `json:"retired_authorities,omitempty"`
 	// Certificate and Key replace the installed ones since the end of the rotation with CompletedRotation.
 	Certificate       []byte `json:"certificate,omitempty"`
 	Key               []byte `json:"key,omitempty"`
@@ -104,6 +106,11 @@ func Renew(path string, order Renewal) (request KeyRequest, _ error) {
 	if len(order.Authorities) > 0 && order.Revision > next.AuthoritiesRevision {
 		if _, err := ParseTrust(order.Authorities...); err != nil {
 			return request, err
+		}
+		for _, former := range next.Authorities {
+			if !slices.ContainsFunc(order.Authorities, func(kept []byte) bool { return slices.Equal(kept, former) }) {
+				next.RetiredAuthorities = append(next.RetiredAuthorities, former)
+			}
 		}
 		next.Authorities, next.AuthoritiesRevision = order.Authorities, order.Revision
 	}
@@ -184,3 +191,14 @@ func (c *Credential) GetCertificate() *tls.Certificate { return &c.getCurrent().
 func (c *Credential) VerifySignature(message, signature []byte) error {
 	return c.getCurrent().Trust.VerifySignature(message, signature)
 }
+
+// GetTrustWithRetired returns every authority that the node has trusted since its credential was installed, as of the
+// last Refresh. It verifies only the revisions on the node's own disk, which can be older than its trust.
+func (c *Credential) GetTrustWithRetired() Trust {
+	current := c.getCurrent()
+	retired, _ := ParseTrust(current.renewal.RetiredAuthorities...) // Renew has parsed them.
+	return current.Join(current.InstalledTrust).Join(retired)
+}
+
+// GetAuthoritiesRevision returns the number of the revision that Trust is from, or 0 if that is the installed one.
+func (c *Credential) GetAuthoritiesRevision() uint64 { return c.renewal.AuthoritiesRevision }
