@@ -228,15 +228,20 @@ func (t *Truth) ChangeChannels(channels []schema.Channel) {
 	t.window.Store(&next)
 }
 
-// findPriority returns the lane in which the device last wrote a reading that sample describes.
+// findPriority returns the lane in which the device wrote a reading that sample describes. A widened sample can
+// describe readings of one time in several lanes, of which the lowest priority is the first to be widened.
 func (t *Truth) findPriority(channel int, sample *Sample) schema.Priority {
+	var priorities []schema.Priority
 	if window := t.window.Load(); len(window.lists) > 1 {
-		for _, candidate := range slices.Backward(window.findRows(sample.AsOfMs)) {
+		for _, candidate := range window.findRows(sample.AsOfMs) {
 			if !candidate.origin.isRefused &&
 				sample.matchesReading(&t.Channels[channel], candidate.qualities[channel], candidate.values[channel]) {
-				return window.lists[candidate.origin.listIndex][channel].Priority
+				priorities = append(priorities, window.lists[candidate.origin.listIndex][channel].Priority)
 			}
 		}
+	}
+	if priorities != nil {
+		return slices.Max(priorities)
 	}
 	return t.Channels[channel].Priority
 }

@@ -86,3 +86,10 @@ func TestLinkCutRaisesOneAlarmAndThenLateOnes(t *testing.T) {
 			result.ExcursionsChecked, counts)
 	}
 }
+
+// A restarted device writes a time again after its channels have changed lanes. A widened sample describes both rows.
+func TestWidenedSampleOfTwoLanesBreaksNoPromise(t *testing.T) {
+	t.Parallel()
+	_, err := runStressed(t.Context(), newAlarmOptions(15003129, addDeviceActions))
+	expect.NoError(t, err)
+}

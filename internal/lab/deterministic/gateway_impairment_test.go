@@ -175,3 +175,10 @@ func drawGatewayImpairment(random *rand.Rand, options *Options) {
 }
 
 func TestImpairedGatewayUnderRandomFaults(t *testing.T) { runCombination(t, 31, drawGatewayImpairment) }
+
+// The active gateway's uplink falls to 8 kbps, and the scenario has no event then.
+func TestLagUntilDevicesLeaveAnImpairedGatewayBreaksNoPromise(t *testing.T) {
+	t.Parallel()
+	_, err := runStressed(t.Context(), newCombinationOptions(15003002, 31, drawGatewayImpairment))
+	expect.NoError(t, err)
+}

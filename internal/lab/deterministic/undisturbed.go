@@ -15,6 +15,9 @@ const (
 	sufficientRateKbps = 4000
 	// maxRecoveryTime is how long after its end a fault can explain a lag or an interruption.
 	maxRecoveryTime = 10 * time.Second
+	// maxGatewayChangeTime is high's lag limit, and the 3 s for which docs/failures.md lets an impaired gateway leave
+	// it stale.
+	maxGatewayChangeTime = 5 * time.Second
 )
 
 // isUndisturbedSince reports whether nothing from timeMs until now can explain a lag or an interruption of the device.
@@ -31,6 +34,10 @@ func (d *deviceProcess) isUndisturbedSince(timeMs int64) bool {
 	}
 	link, fromAt := &d.Scenario.Link, time.Duration(timeMs-epochMs)*time.Millisecond-maxRecoveryTime
 	if d.lastRestartEnd != 0 && fromAt <= d.lastRestartEnd {
+		return false
+	}
+	if impairment := d.GatewayImpairment; impairment != nil && d.start+impairment.Start <= d.now &&
+		fromAt+maxRecoveryTime <= d.start+impairment.Start+maxGatewayChangeTime {
 		return false
 	}
 	return d.Stress && link.RateKbps >= sufficientRateKbps && link.LossPercent == 0 &&
