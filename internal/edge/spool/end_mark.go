@@ -21,6 +21,7 @@ func (s *Spool) newEndMark() *spoolpb.EndMark {
 	extents := joinExtents(cloneExtents(active.extents), 0, anyJoinCost)
 	for index := range extents {
 		extents[index].Channels, extents[index].emptyRows = nil, nil
+		extents[index].sparseChannels.LimitLength(1)
 	}
 	return &spoolpb.EndMark{
 		InstallationId: s.log.installationID, RunId: uint64(active.run.ID), RunNumber: active.run.Number,

@@ -25,6 +25,9 @@ type extent struct {
 	rowCount uint64
 	// emptyRows holds the longest ranges of a refused extent that have no sample of it. It is never modified in place.
 	emptyRows rangeset.Set
+	// sparseChannels holds at least the channels without an interval that one of its rows lacks. In a lost extent it is
+	// empty if the rows are known to have had all of Channels. It is never modified in place.
+	sparseChannels rangeset.Set
 	// isProvisional means that the times still need a timeShift.
 	isProvisional bool
 	// isUnordered is false only if the times ascend over all rows in the range that have a sample with this IsRefused.
@@ -77,8 +80,11 @@ func (e *extent) join(later *extent) {
 	if !e.sharesRun(later) {
 		e.runNumber, e.IsUncertain = 0, true
 	}
-	if e.runNumber == 0 || e.listStart != later.listStart {
+	if e.addSparseChannels(later.sparseChannels...); e.runNumber == 0 || e.listStart != later.listStart {
 		e.Channels = nil
+		if len(e.sparseChannels) > 0 {
+			e.sparseChannels = rangeset.Set{allChannels}
+		}
 	}
 	if later.Start < e.GetRows().End {
 		e.emptyRows = nil
@@ -186,6 +192,7 @@ func addRowExtents(list []extent, f *file, index uint64, row *Row, maxCount int)
 func addRowExtent(list []extent, f *file, index uint64, row *Row, isRefused bool) []extent {
 	var target *extent
 	refused, rangeStart := row.Refused, -1
+	absent := make(rangeset.Set, 0, protocol.MaxChannelRangeCount)
 	// The last iteration ends the last range of channels.
 	for channel := range len(row.Qualities) + 1 {
 		isTagged := len(refused) > 0 && refused[0] == channel
@@ -201,7 +208,12 @@ func addRowExtent(list []extent, f *file, index uint64, row *Row, isRefused bool
 			if rangeStart < 0 {
 				rangeStart = channel
 			}
-		} else if rangeStart >= 0 {
+			continue
+		}
+		if channel < len(row.Qualities) && f.schema.Channels[channel].Interval == 0 {
+			absent = appendIndex(absent, uint64(channel))
+		}
+		if rangeStart >= 0 {
 			// An empty set stands for all channels.
 			if len(target.Channels) > 0 || target.Start == index {
 				target.Channels.Add(rangeset.Range{Start: uint64(rangeStart), End: uint64(channel)})
@@ -210,7 +222,19 @@ func addRowExtent(list []extent, f *file, index uint64, row *Row, isRefused bool
 			rangeStart = -1
 		}
 	}
+	if target != nil {
+		target.addSparseChannels(absent...)
+	}
 	return list
+}
+
+// appendIndex adds index, which follows all of set.
+func appendIndex(set rangeset.Set, index uint64) rangeset.Set {
+	if last := len(set) - 1; last >= 0 && set[last].End == index {
+		set[last].End++
+		return set
+	}
+	return append(set, rangeset.Range{Start: index, End: index + 1})
 }
 
 // selectRowExtent returns the extent that the row continues, or a new one, and adds the row's time to it. Accepted
@@ -252,6 +276,7 @@ func cloneExtents(list []extent) []extent {
 	list = slices.Clone(list)
 	for index := range list {
 		list[index].Channels = slices.Clone(list[index].Channels)
+		list[index].sparseChannels = slices.Clone(list[index].sparseChannels)
 	}
 	return list
 }

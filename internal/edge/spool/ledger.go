@@ -149,8 +149,8 @@ func (d *deliveryLedger) markLost(rows rangeset.Range, extents []extent, cause e
 
 // ListUnreportedLosses returns the lost extents that ConfirmLosses has not been called for.
 func (d *deliveryLedger) ListUnreportedLosses() (list []protocol.Extent) {
-	for _, lost := range cloneExtents(d.lostExtents) {
-		list = append(list, lost.Extent)
+	for index := range d.lostExtents {
+		list = d.lostExtents[index].appendLoss(list)
 	}
 	return list
 }
@@ -179,9 +179,9 @@ func (d *deliveryLedger) HasManyUnreportedLosses() bool { return len(d.lostExten
 // stated stays unreported.
 func (d *deliveryLedger) ConfirmLosses(extents []protocol.Extent, times []protocol.LostRange) {
 	d.lostExtents = slices.DeleteFunc(d.lostExtents, func(lost extent) bool {
-		return slices.ContainsFunc(extents, func(saved protocol.Extent) bool {
-			return reflect.DeepEqual(saved, lost.Extent)
-		})
+		// One statement has all parts of a loss.
+		stated := lost.appendLoss(nil)[0]
+		return slices.ContainsFunc(extents, func(saved protocol.Extent) bool { return reflect.DeepEqual(saved, stated) })
 	})
 	d.lostTimes = slices.DeleteFunc(d.lostTimes, func(lost protocol.LostRange) bool {
 		return slices.Contains(times, lost)

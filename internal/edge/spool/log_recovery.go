@@ -223,6 +223,7 @@ func (l *rowLog) describeUnknownRows(originMs int64, checkpoint *protocol.Checkp
 			}
 		}
 		guess := newRangeExtent(rows, fromMs, toMs)
+		guess.addSparseChannels(slices.Concat(before.sparseChannels, after.sparseChannels)...)
 		guess.IsUncertain = guess.IsUncertain || guess.MaxMs-guess.MinMs > protocol.MaxExtentDistanceMs
 		// The times must be of one clock.
 		if guess.isProvisional = before.isProvisional && (after.isProvisional || toMs == 0) ||

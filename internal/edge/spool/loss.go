@@ -42,7 +42,11 @@ func (s *Spool) describeMissingRows(rows rangeset.Range) (list []extent) {
 		if whole.emptyRows.CountWithin(part.GetRows()) == part.GetRows().Count() {
 			continue
 		}
-		if part.GetRows() == whole.GetRows() || s.narrowExtent(&part, whole) {
+		isWhole := part.GetRows() == whole.GetRows()
+		if isWhole && len(part.Channels) > 0 {
+			part.sparseChannels = nil
+		}
+		if isWhole || s.narrowExtent(&part, whole) {
 			list = append(list, part)
 		}
 	}
@@ -101,6 +105,9 @@ func (s *Spool) dropPending(f *file) {
 			}
 		}
 		extents = addRowExtents(extents, f, index, row, maxListLength/2)
+	}
+	for index := range extents {
+		extents[index].sparseChannels = nil
 	}
 	s.shifts.resolveExtents(extents)
 	missing.LimitLength(maxFileExtentCount)

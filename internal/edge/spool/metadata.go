@@ -178,6 +178,7 @@ func encodeExtents(list []extent) (encoded []*spoolpb.Extent) {
 			Channels: encodeIndexes(e.Channels), IsRefused: e.IsRefused, IsUncertain: e.IsUncertain,
 			IsProvisional: e.isProvisional, IsUnordered: e.isUnordered, RowCount: e.rowCount, RunNumber: e.runNumber,
 			ListStart: e.listStart, IsEstimated: e.IsEstimated, EmptyRows: encodeIndexes(e.emptyRows),
+			SparseChannels: encodeIndexes(e.sparseChannels),
 		})
 	}
 	return encoded
@@ -195,6 +196,8 @@ func decodeExtents(encoded []*spoolpb.Extent) (list []extent) {
 			},
 			runNumber: stored.GetRunNumber(), listStart: stored.GetListStart(), rowCount: stored.GetRowCount(),
 			isProvisional: stored.GetIsProvisional(), isUnordered: stored.GetIsUnordered(),
+			sparseChannels: decodeIndexes(stored.GetSparseChannels(), schema.MaxChannelCount,
+				protocol.MaxChannelRangeCount),
 		}
 		// A longer list would be widened.
 		if bounds := stored.GetEmptyRows(); len(bounds) <= 2*maxEmptyRangeCount {

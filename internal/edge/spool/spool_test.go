@@ -217,17 +217,18 @@ func TestLossAtTheEndOfTheLogStartsAfterTheLastIntactRow(t *testing.T) {
 			expect.NoError(t, s.PrepareSync(0).Run())
 		}
 		editFile(directory, fileName, func(data []byte) []byte { return test.edit(data[:rowsSize]) })
-		var expected []int64
+		var expected [][4]int64
 		if test.expectedLastMs != 0 {
-			expected = []int64{9, 10, startMs + 800, test.expectedLastMs}
+			expected = [][4]int64{{9, 10, startMs + 800, test.expectedLastMs}}
 		}
 		s = openSpool(t, directory, smallOptions)
 		expectRows(t, drainLane(t, s, schema.High), 0, 9, 1)
-		var actual []int64
+		var actual [][4]int64
 		for _, lost := range s.ListUnreportedLosses() {
-			actual = append(actual, int64(lost.Start), int64(lost.GetRows().End), lost.MinMs, lost.MaxMs)
+			actual = append(actual, [4]int64{int64(lost.Start), int64(lost.GetRows().End), lost.MinMs, lost.MaxMs})
 		}
-		expect.Equal(t, name+": indexes and times of the loss", actual, expected)
+		// The slow channel has an extent of its own.
+		expect.Equal(t, name+": indexes and times of the loss", slices.Compact(actual), expected)
 	}
 }
 

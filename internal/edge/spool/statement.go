@@ -22,7 +22,7 @@ func (s *Spool) StateExtents(startIndex uint64) protocol.Extents {
 	}
 	// Every device states its backlog when the link returns, so only precision is worth a long list.
 	list = joinExtents(joinExtents(list, 0, protocol.MaxExtentDistanceMs), maxListLength, impreciseJoinCost-1)
-	list = joinExtents(list, protocol.MaxExtentCount-maxListLength, anyJoinCost)
+	list = joinExtents(list, protocol.MaxExtentCount-2*maxListLength, anyJoinCost)
 	statement.List = s.ListUnreportedLosses()
 	for _, stated := range list {
 		statement.List = append(statement.List, stated.Extent)

@@ -337,9 +337,11 @@ type Extent struct {
 	ListStart   uint64 `protobuf:"varint,12,opt,name=list_start,json=listStart,proto3" json:"list_start,omitempty"`
 	IsEstimated bool   `protobuf:"varint,13,opt,name=is_estimated,json=isEstimated,proto3" json:"is_estimated,omitempty"`
 	// Pairs of start and end of some rows without a sample in the extent.
-	EmptyRows     []uint64 `protobuf:"varint,14,rep,packed,name=empty_rows,json=emptyRows,proto3" json:"empty_rows,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EmptyRows []uint64 `protobuf:"varint,14,rep,packed,name=empty_rows,json=emptyRows,proto3" json:"empty_rows,omitempty"`
+	// Pairs of start and end of at least the channels without an interval that one of the rows lacks.
+	SparseChannels []uint64 `protobuf:"varint,15,rep,packed,name=sparse_channels,json=sparseChannels,proto3" json:"sparse_channels,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Extent) Reset() {
@@ -466,6 +468,13 @@ func (x *Extent) GetIsEstimated() bool {
 func (x *Extent) GetEmptyRows() []uint64 {
 	if x != nil {
 		return x.EmptyRows
+	}
+	return nil
+}
+
+func (x *Extent) GetSparseChannels() []uint64 {
+	if x != nil {
+		return x.SparseChannels
 	}
 	return nil
 }
@@ -1221,7 +1230,7 @@ const file_spool_proto_rawDesc = "" +
 	"\vfirst_index\x18\x04 \x01(\x04R\n" +
 	"firstIndex\x122\n" +
 	"\x15is_parent_interrupted\x18\x05 \x01(\bR\x13isParentInterrupted\x12(\n" +
-	"\x10power_loss_epoch\x18\x06 \x01(\x06R\x0epowerLossEpoch\"\xbe\x03\n" +
+	"\x10power_loss_epoch\x18\x06 \x01(\x06R\x0epowerLossEpoch\"\xe7\x03\n" +
 	"\x06Extent\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12!\n" +
 	"\flane_lengths\x18\x02 \x03(\x04R\vlaneLengths\x12\x15\n" +
@@ -1242,7 +1251,8 @@ const file_spool_proto_rawDesc = "" +
 	"list_start\x18\f \x01(\x04R\tlistStart\x12!\n" +
 	"\fis_estimated\x18\r \x01(\bR\visEstimated\x12\x1d\n" +
 	"\n" +
-	"empty_rows\x18\x0e \x03(\x04R\temptyRows\"\x97\x04\n" +
+	"empty_rows\x18\x0e \x03(\x04R\temptyRows\x12'\n" +
+	"\x0fsparse_channels\x18\x0f \x03(\x04R\x0esparseChannels\"\x97\x04\n" +
 	"\bProgress\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.twinsync.spool.FileInfoR\x04file\x12\x1b\n" +
 	"\tend_index\x18\x02 \x01(\x04R\bendIndex\x12\x1b\n" +
