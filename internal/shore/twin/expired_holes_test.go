@@ -17,6 +17,15 @@ import (
 // newSiteWithLateRows saves rows at liveTimesMs, and at lateTimesMs after delayMs. It returns once only the late ones
 // are retained.
 func newSiteWithLateRows(t *testing.T, liveTimesMs, lateTimesMs []int64, delayMs int64) *sealingFixture {
+	f := newSiteBeforeExpiry(t, liveTimesMs, lateTimesMs, delayMs)
+	for f.site.GetStatus().HorizonMs < startMs+hourMs {
+		f.maintainFor(hourMs)
+	}
+	return f
+}
+
+// newSiteBeforeExpiry is newSiteWithLateRows, but returns once it has saved the rows.
+func newSiteBeforeExpiry(t *testing.T, liveTimesMs, lateTimesMs []int64, delayMs int64) *sealingFixture {
 	f := newSealingFixture(t, vfs.NewMem(), rollupOptions)
 	device := f.addUncountedDevice()
 	saveTimes := func(timesMs []int64, isBackfill bool) {
@@ -30,9 +39,6 @@ func newSiteWithLateRows(t *testing.T, liveTimesMs, lateTimesMs []int64, delayMs
 	saveTimes(liveTimesMs, false)
 	f.maintainFor(delayMs)
 	saveTimes(lateTimesMs, true)
-	for f.site.GetStatus().HorizonMs < startMs+hourMs {
-		f.maintainFor(hourMs)
-	}
 	return f
 }
 
@@ -52,6 +58,24 @@ func TestLiveSampleThatHasExpiredBetweenCloseLateOnesIsInAGap(t *testing.T) {
 		window := f.readWindows("speed", startMs, startMs+1, 200*time.Millisecond)[0]
 		expect.Equal(t, "the window is incomplete", window.Completeness < 1, true)
 	}
+}
+
+func TestExpiredSampleDirectlyBeforeTheHorizonIsInAGap(t *testing.T) {
+	t.Parallel()
+	const horizonMs = startMs + 70*minuteMs
+	f := newSiteBeforeExpiry(t, []int64{horizonMs - 50}, []int64{horizonMs - 200, horizonMs - 100, horizonMs + 20},
+		4*hourMs)
+	for f.site.GetStatus().HorizonMs < horizonMs {
+		f.maintainFor(4 * minuteMs)
+	}
+	expect.Equal(t, "horizon", f.site.GetStatus().HorizonMs, horizonMs)
+	samples, gaps := f.readHistory("a", "speed", horizonMs-200, horizonMs+100)
+	expect.Equal(t, "sample count", len(samples), 3)
+	expect.Equal(t, "a gap covers the expired sample", isInGap(gaps, horizonMs-50), true)
+	expect.Equal(t, "a gap covers the horizon", isInGap(gaps, horizonMs), false)
+	windows := f.readWindows("speed", horizonMs-100, horizonMs+1, 100*time.Millisecond)
+	expect.Equal(t, "the window before the horizon is incomplete", windows[0].Completeness <= 0.5, true)
+	expect.Equal(t, "completeness after the horizon", windows[1].Completeness, 1)
 }
 
 func TestRegularLateRowsNextToExpiredOnesHaveNoGap(t *testing.T) {

@@ -72,7 +72,7 @@ func (h *hole) getStartMs(lastMs, nextMs, intervalMs int64) int64 {
 func (h *hole) interrupts(lastMs, nextMs int64, definition *Definition) bool {
 	distanceMs, endsBetween := nextMs-lastMs, h.maxMs < nextMs
 	switch {
-	case !h.overlaps(lastMs+1, nextMs) || distanceMs <= 1 || h.isLabel || h.horizonMs != 0 && nextMs > h.horizonMs:
+	case !h.overlaps(lastMs+1, nextMs) || distanceMs <= 1 || h.isLabel:
 		return false
 	case h.reason == GapNoData:
 		// A longer distance is a gap anyway, but without an interval that starts too late for a reading before a crash.
@@ -99,7 +99,8 @@ func (h *hole) interrupts(lastMs, nextMs int64, definition *Definition) bool {
 func (h *hole) hasDowntime(lastMs, nextMs, intervalMs int64) bool {
 	switch {
 	case h.isUncertain && lastMs < h.minMs && h.maxMs < nextMs:
-		return lastMs+intervalMs <= h.maxMs
+		// A late sample shows that the channel's schedule has changed, so one can have been due at any time.
+		return lastMs+intervalMs <= h.maxMs || nextMs-lastMs > intervalMs*5/4
 	case h.isUncertain && !h.endsAtSample:
 		// h holds samples, which follow the crash.
 		return lastMs < h.minMs && nextMs-lastMs > cmp.Or(intervalMs*3/2, sampleJitterMs)
@@ -230,7 +231,10 @@ type coverage struct {
 // and the time from gapStartMs is a gap.
 type stretch struct {
 	holdEndMs, gapStartMs, endMs int64
-	// isInterrupted means that a hole caused or lengthened the gap.
+	// expired is a further gap that ends at the horizon, before gapStartMs. No sample holds from then on. Unless it is
+	// the zero value, it holds a millisecond.
+	expired Gap
+	// isInterrupted means that a hole caused or lengthened a gap.
 	isInterrupted bool
 }
 
@@ -238,6 +242,17 @@ type stretch struct {
 func (s *stretch) interrupt(startMs int64) {
 	s.gapStartMs = min(s.gapStartMs, startMs)
 	s.holdEndMs, s.isInterrupted = min(s.holdEndMs, s.gapStartMs), true
+}
+
+// addExpiredGap adds expired, which can be empty. It must follow the calls of interrupt.
+func (s *stretch) addExpiredGap(expired Gap) {
+	switch {
+	case expired.FromMs >= expired.ToMs:
+	case expired.ToMs >= s.gapStartMs:
+		s.interrupt(expired.FromMs)
+	default:
+		s.expired, s.holdEndMs, s.isInterrupted = expired, min(s.holdEndMs, expired.FromMs), true
+	}
 }
 
 // advance moves past a sample.
@@ -284,11 +299,19 @@ func (c *coverage) measureUntil(nextMs int64) stretch {
 		return passed.isVoid || passed.maxMs <= c.lastMs || passed.endsAtSample && followsSample ||
 			passed.isBetweenSamples && (followsSample || !passed.hasNoSample && passed.maxMs >= nextMs)
 	})
+	expired := Gap{FromMs: nextMs, Reason: GapBeyondRetention}
 	for index := range c.active {
-		if missing := &c.active[index]; missing.interrupts(c.lastMs, nextMs, &c.definition.Definition) {
-			result.interrupt(missing.getStartMs(c.lastMs, nextMs, c.definition.intervalMs))
+		missing := &c.active[index]
+		if !missing.interrupts(c.lastMs, nextMs, &c.definition.Definition) {
+			continue
+		}
+		if startMs := missing.getStartMs(c.lastMs, nextMs, c.definition.intervalMs); missing.horizonMs == 0 {
+			result.interrupt(startMs)
+		} else {
+			expired.FromMs, expired.ToMs = min(expired.FromMs, startMs), missing.horizonMs
 		}
 	}
+	result.addExpiredGap(expired)
 	return result
 }
 

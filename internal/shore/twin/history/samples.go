@@ -47,7 +47,8 @@ func (f *gapFinder) addSample(timeMs int64, schemaIndex uint16) {
 		f.coverage.definition = definition
 	}
 	measured := f.coverage.measure(timeMs)
-	if f.coverage.lastMs < f.horizonMs && f.coverage.hasSample && measured.gapStartMs == timeMs {
+	if f.coverage.lastMs < f.horizonMs && f.coverage.hasSample && measured.gapStartMs == timeMs &&
+		!measured.isInterrupted {
 		f.addExpiredGap(timeMs)
 	}
 	f.addStretch(measured)
@@ -66,6 +67,9 @@ func (f *gapFinder) addExpiredGap(nextMs int64) {
 }
 
 func (f *gapFinder) addStretch(measured stretch) {
+	if measured.expired != (Gap{}) {
+		f.addGap(measured.expired)
+	}
 	if measured.gapStartMs < measured.endMs {
 		f.coverage.visitGaps(measured, f.addGap)
 	}

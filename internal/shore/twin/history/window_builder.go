@@ -114,8 +114,14 @@ func (b *windowBuilder) addStretch(measured stretch) {
 	if !b.coverage.hasSample {
 		startMs++
 	}
-	isHeld := b.previous.last.weight != 0
-	b.visitOverlaps(series, startMs, measured.gapStartMs, func(window *windowTotals, overlapMs int64) {
+	isHeld, coveredEndMs := b.previous.last.weight != 0, measured.gapStartMs
+	if measured.expired != (Gap{}) {
+		// The time after the horizon lacks no reading, although the one that holds there has expired.
+		coveredEndMs = min(coveredEndMs, measured.expired.FromMs)
+		b.visitOverlaps(series, measured.expired.ToMs, measured.gapStartMs,
+			func(window *windowTotals, overlapMs int64) { window.coveredMs += overlapMs })
+	}
+	b.visitOverlaps(series, startMs, coveredEndMs, func(window *windowTotals, overlapMs int64) {
 		if window.coveredMs += overlapMs; isHeld && series.channel.IsCode() {
 			numbering := b.extent.reader.findNumbering(b.stream, &b.previous, b.coverage.definition)
 			window.addLastState(&b.previous, numbering, overlapMs)
