@@ -15,7 +15,7 @@ In each case, two executions leave the same bytes on the device and on shore.
 | A replaced spool whose rows' times hold the samples of another run | A destroyed row lay between two of those samples, or elsewhere in its extent (`TestStatementOmitsTheTimesWithinAnExtent`). | `lost`, `uncertain`, between all of them |
 | A replaced spool with a row whose channel list shore has only as a hash | The list had the channel, or another one in its place. Accepting a registration only after all its lists would delay live data, and a spool can have dropped them. | `lost`, `uncertain`, on every channel |
 | A restore, and a device that has not returned | It sent rows after the backup, or had stopped. | `uncertain`, and `lost` once it is removed |
-| A damaged row | It had a sample of a slow channel, or none. | `lost` on all channels of the lane; `uncertain` where an interval shows that no sample was due |
+| A damaged row | It had a sample of a slow channel, or none. | `lost` on all channels of the lane; `uncertain` where an interval shows that no sample was due, or a channel without one is not in every row |
 | Two copies of a disk that both ran, one without reaching shore | Either ran first, with a clock that was wrong by the difference. | Evaluated in the order of arrival, with marked repeats if the timestamps contradict that |
 | A device's disk is replaced before shore has heard of it, or together with all twins' disks | The former disk had rows, or did not exist. | `no_data`, `uncertain` |
 | A source whose clock leads, and that delivers late by as much | Its clock is right and it delivers at once. Charging the greatest lead seen would keep a repaired clock stale. | The age of its timestamp |
@@ -42,8 +42,7 @@ failed `TestFalseResultDoesNotEndTheWaitOfEarlierOnes`. Both need a held result 
 | --- | --- |
 | Seed 14200024 of the clean stops: a device's last row never becomes live | The device crashes before it has learned of a restore, and writes for 0.4 s more. Those rows lie within the crash's margin below the as-of floor, so P4 keeps them from being live. The values are stale. The checker allows that only for rows that were refused. |
 | Seed 14400620 of the alarms: a right timestamp is refused below the as-of floor | All twins' clocks are ten years behind at a recovery. The value is stale. It is not traced. |
-| Dense seed 14400162: a needless uncertain `lost` gap | A wiped disk's end is unknown, and the next one starts ten years ahead and then steps back. A time in which the channel was not listed lies within that end. |
-| Seed 14400301 of the operators: a real loss is uncertain | Damage takes one row that a decimated frame has skipped. Shore does not know its channels, and the checker allows that only if the next sample's row is lost too. |
+| Seed 15000000 of the slow lanes: a destroyed reading precedes its gap | A start's first scan has a slow channel's sample, and a rollback takes the next, half an interval later. The gap of a crash starts one interval after the last sample. Starting it at once would take that sample's whole weight at every crash, since shore has no later time for the lane. |
 | Seed 14400030 of the dense test with limits: a missed alarm, and two that stay active | A device runs on three copies of its disk, with damage and steps of its clocks. Six of its events suffice, none of them damage or a step: a lost downlink, then a cut with a kill and two rollbacks, and 15 s later the return of a copy from between those two. The cause is not traced. |
 | Seed 14200196 of the operators, in some timings: an alarm is raised twice | It is not traced, and 52f002d1 has it too. |
 | `audit -seed 6` and `72`, with 16 lossy devices: silent devices have no alarm | The check excuses the time after a `link` alarm by the final journal. In seed 6 all twins were wiped later, which erased that evidence. Seed 72 is not traced. |

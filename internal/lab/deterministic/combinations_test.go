@@ -156,10 +156,18 @@ func addFade(random *rand.Rand, options *Options) {
 func TestFadeUnderRandomFaults(t *testing.T) { runCombination(t, 14, addFade) }
 
 func TestRepeatedTimestampsAndALostDiskUnderRandomFaults(t *testing.T) {
-	runCombination(t, 11, func(random *rand.Rand, options *Options) {
-		addEvents(options, newDeviceDiskEvent(random))
-		options.RepeatsTimestamps = true
-	})
+	runCombination(t, 11, addRepeatsAndALostDisk)
+}
+
+func addRepeatsAndALostDisk(random *rand.Rand, options *Options) {
+	addEvents(options, newDeviceDiskEvent(random))
+	options.RepeatsTimestamps = true
+}
+
+func TestRefusedSamplesOfTheNextDiskHideNoDestroyedRow(t *testing.T) {
+	t.Parallel()
+	_, err := runStressed(t.Context(), newCombinationOptions(15001013, 11, addRepeatsAndALostDisk))
+	expect.NoError(t, err)
 }
 
 // Once the faults have ended, this link leaves no excuse for a lag of 2 s or for an interruption.

@@ -68,7 +68,8 @@ func TestDenseRandomFaultsOfDevicesThatOnceFailed(t *testing.T) {
 	// In 94000617 it takes a row with a wrong time between two readings of a slow channel.
 	// In 95001219 a rollback takes the measurement of a clock, and rows whose measured times shore has.
 	// In 14300396 a later disk steps back into the times of a wiped one's last rows, and in 14400152 before them.
-	for _, seed := range []uint64{81011251, 91000038, 94000617, 95001219, 14300396, 14400152} {
+	// In 14400162 a wiped disk's successor starts ten years ahead and steps back, and a channel pauses later.
+	for _, seed := range []uint64{81011251, 91000038, 94000617, 95001219, 14300396, 14400152, 14400162} {
 		runAlarmSeed(t, seed, drawDenseDeviceFaults)
 	}
 }

@@ -42,15 +42,10 @@ func TestAlarmsFollowThreeCopiesOfADamagedDisk(t *testing.T) {
 	expectOnlyViolations(t, newAlarmOptions(14400030, drawDenseFaultsWithLimits), "the alarm of wtg0001/")
 }
 
-// A wiped disk's successor starts ten years ahead and steps back. A channel is unlisted for a while afterwards.
-func TestUnknownEndOfAWipedDiskMarksNoLaterPauseAsLost(t *testing.T) {
+// A start's first scan has a sample of a slow channel. A rollback destroys the next, which is half an interval later.
+func TestDestroyedReadingBeforeItsChannelWasDueIsInAGap(t *testing.T) {
 	t.Parallel()
-	expectOnlyViolations(t, newAlarmOptions(14400162, drawDenseDeviceFaults), "Reason:lost IsUncertain:true")
-}
-
-func TestDamagedRowThatDecimationSkippedIsACertainLoss(t *testing.T) {
-	t.Parallel()
-	expectOnlyViolations(t, newAlarmOptions(14400301, addOperators), "Reason:lost IsUncertain:true")
+	expectOnlyViolations(t, newSlowLaneOptions(15000000), "has neither a sample nor a gap")
 }
 
 func TestRightTimestampIsLiveAfterARecoveryWithClocksTenYearsBehind(t *testing.T) {

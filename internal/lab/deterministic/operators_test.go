@@ -29,6 +29,12 @@ func TestDamagedFirstRowWithAnEstimatedTimeIsInALostGap(t *testing.T) {
 	expect.NoError(t, err)
 }
 
+func TestDamagedRowThatDecimationSkippedIsACertainLoss(t *testing.T) {
+	t.Parallel()
+	_, err := runStressed(t.Context(), newAlarmOptions(14400301, addOperators))
+	expect.NoError(t, err)
+}
+
 func addOperators(options *Options) {
 	addDeviceActions(options)
 	options.HasOperators = true

@@ -12,6 +12,16 @@ import (
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
+func newSlowLaneOptions(seed uint64) Options {
+	farm := expect.Must(workload.Open(workload.Options{
+		Name: "tags-200", DeviceCount: 3, Seed: seed, Duration: randomDuration,
+	}))
+	return Options{
+		Workload: farm, Scenario: newRandomScenario(rand.New(rand.NewPCG(seed, 1)), farm.Devices), Seed: seed,
+		PartitionLength: 4 * time.Second,
+	}
+}
+
 // Every segment of these runs has the slow predictor, and those of even seeds start from a model. Sealing decodes them
 // again.
 func TestSlowLanesUnderRandomFaults(t *testing.T) {
@@ -22,13 +32,7 @@ func TestSlowLanesUnderRandomFaults(t *testing.T) {
 		seed := *firstSeed + offset
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			farm := expect.Must(workload.Open(workload.Options{
-				Name: "tags-200", DeviceCount: 3, Seed: seed, Duration: randomDuration,
-			}))
-			options := Options{
-				Workload: farm, Scenario: newRandomScenario(rand.New(rand.NewPCG(seed, 1)), farm.Devices), Seed: seed,
-				PartitionLength: 4 * time.Second,
-			}
+			options := newSlowLaneOptions(seed)
 			if seed%2 == 0 {
 				options.Models = models
 			}

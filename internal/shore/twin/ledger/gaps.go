@@ -75,7 +75,8 @@ type channelRows struct {
 	// nextRunMs is the first known time of the runs after run, and nextLaneMs that of the lane in them. Either can be
 	// 0.
 	nextRunMs, nextLaneMs int64
-	// leastLaterMs is the least known time of all runs after run, or 0.
+	// laterRuns holds the runs after run, and leastLaterMs their least known time, or 0.
+	laterRuns    []*run
 	leastLaterMs int64
 	// previousRunMs is the last known time of the last run before run that has one, or 0.
 	previousRunMs int64
@@ -92,7 +93,7 @@ func (l *Ledger) appendTimes(
 ) []history.MissingTimes {
 	r := l.runs[id.run]
 	c := channelRows{run: r, lane: &r.lanes[id.priority], index: -1, limit: unlimited, hasRoughLosses: hasRoughLosses}
-	c.missingRows = &c.lane.missing[id.missing]
+	c.missingRows, c.laterRuns = &c.lane.missing[id.missing], l.runs[id.run+1:]
 	list := c.list
 	if hash := r.getListHash(c.Start); hash != (schema.Hash{}) || lists == nil {
 		list = lists[hash]
@@ -234,6 +235,9 @@ func (c *channelRows) appendStatedTimes(dst []history.MissingTimes, extent *prot
 	if rows.Count() == 0 || c.index >= 0 && len(extent.Channels) > 0 && !extent.Channels.Contains(uint64(c.index)) {
 		return dst
 	}
+	if c.hasRoughLosses && c.isBetweenIntactRows(extent, rows) {
+		times.FrameMs = 0
+	}
 	if c.hasRoughLosses && extent.IsUncertain && !extent.IsRefused {
 		dst = c.appendRoughLoss(dst, extent, rows, times)
 	} else {
@@ -248,6 +252,13 @@ func (c *channelRows) appendStatedTimes(dst []history.MissingTimes, extent *prot
 		}
 	}
 	return dst
+}
+
+// isBetweenIntactRows reports whether rows are all of a lost extent, and history has the samples of a channel with an
+// interval in the rows around it. Whether one is missing between those does not depend on decimation.
+func (c *channelRows) isBetweenIntactRows(extent *protocol.Extent, rows rangeset.Range) bool {
+	return extent.IsLost && c.index >= 0 && !c.isIrregular && rows == extent.GetRows() &&
+		c.limit == interval{extent.MinMs, extent.MaxMs}
 }
 
 // appendExtentTimes appends times for the rows of extent, with their reason.
@@ -454,12 +465,19 @@ func (c *channelRows) appendEndTimes(dst, known []history.MissingTimes) []histor
 		later.FirstMs, later.IsLabel = c.lane.refusedMs+1, false
 		dst = history.AppendUnlessEmpty(dst, later)
 	}
-	if c.hasRoughLosses && times.IsBetweenSamples && min(lastMs, c.leastLaterMs) > 0 && c.leastLaterMs <= times.LastMs {
-		// A later run has stepped back. Its samples make times void, and can have hidden those of the replaced disk.
-		dst = history.AppendUnlessEmpty(dst, history.MissingTimes{
-			FirstMs: times.FirstMs, LastMs: min(times.LastMs, c.latestMs),
+	hasSteppedBack := min(lastMs, c.leastLaterMs) > 0 && c.leastLaterMs <= times.LastMs
+	mayHoldRefusedSamples := times.IsLost && !times.IsLabel && c.previousRunMs < times.FirstMs
+	if c.hasRoughLosses && times.IsBetweenSamples && (hasSteppedBack || mayHoldRefusedSamples) {
+		// The samples of a later run make times void, and can have hidden those of the replaced disk.
+		hidden := history.MissingTimes{
+			FirstMs: times.FirstMs, LastMs: c.findNextStartMs(lastMs) - 1,
 			IsLost: true, IsUncertain: true, HasAcceptedSamples: true,
-		})
+		}
+		if hidden.LastMs == times.LastMs && !times.IsLabel {
+			times = hidden // It has every gap of times, and the Store has one key for both.
+		} else {
+			dst = history.AppendUnlessEmpty(dst, hidden)
+		}
 	}
 	if c.hasRoughLosses && !r.isKept && c.latestMs > downtime.LastMs {
 		// The next disk's timestamps can be behind, so only its registration limits those of the replaced one.
@@ -472,6 +490,17 @@ func (c *channelRows) appendEndTimes(dst, known []history.MissingTimes) []histor
 		dst = history.AppendUnlessEmpty(dst, stepped)
 	}
 	return history.AppendUnlessEmpty(append(dst, times), downtime)
+}
+
+// findNextStartMs returns the least time of the first later run that starts after afterMs and by c.latestMs, or else the
+// time that follows c.latestMs.
+func (c *channelRows) findNextStartMs(afterMs int64) int64 {
+	for _, later := range c.laterRuns {
+		if oldestMs := later.getOldestMs(); afterMs < oldestMs && oldestMs <= c.latestMs {
+			return min(oldestMs, c.nextRunMs)
+		}
+	}
+	return min(c.latestMs+1, c.nextRunMs)
 }
 
 // getTimesBeforeNextRun labels the gap that ends at the lane's next run. If the timestamps step back between the runs,
