@@ -125,6 +125,7 @@ func (d *Device) openSpool(config Config, channels *schema.Schema) (err error) {
 	options := config.getSpoolOptions()
 	options.InstallationID, options.HostBootID, options.HostUptime = rand.Uint64(), spool.ReadHostBootID(),
 		spool.ReadHostUptime()
+	options.CloseWitnessPath = d.directory.GetCloseWitnessPath()
 	if err = d.checkOwner(); err == nil {
 		d.spool, err = spool.Open(d.directory, channels, options, clock.Now())
 	}

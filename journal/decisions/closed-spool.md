@@ -24,4 +24,7 @@ then had no reading in a certain gap.
 ## Limits
 
 - A reboot is uncertain, since it looks like the return of an image. So is a start after `chown -R`, or with a file system that refused the stamp.
-- A snapshot that is rolled back under a running host, or together with its memory, keeps both values. A witness in `/run` would cover the first, but a container has a new one at each start.
+- A snapshot that is rolled back under a running host keeps both values, so a link in `/dev/shm` [holds the hash too](../bugs/rows/snapshot-rollback-reads-as-certain-downtime.md). A container has a new one at each
+  start, and is then uncertain.
+- A virtual machine that returns to a snapshot of its disk and its memory, taken while the device was stopped, has every byte of one that was only suspended for that time
+  (`TestParentIsInterruptedAfterARollbackOfTheDiskAndTheMemory`). Only the first option covers that.

@@ -11,7 +11,7 @@ In each case, two executions leave the same bytes on the device and on shore.
 | A power loss, or a crash on a disk that refuses every write | The device wrote a row that reached neither disk nor shore, or it did not. Damage to the marker of the last unsynced row looks the same. | `no_data`, `uncertain` |
 | A replaced or rolled-back spool | The former copy had unsent rows, or none. | `lost`, `uncertain` |
 | A reboot, or a cleanly closed copy of the spool that returns after starts that never reached shore | The device ran in between, or was off. | `no_data`, `uncertain` |
-| The same with a snapshot that is [rolled back under a running host](../decisions/closed-spool.md#limits) | It is a restart of the program, or a rollback. | `no_data` |
+| The same with a snapshot of a virtual machine's [disk and memory](../decisions/closed-spool.md#limits) | It was rolled back, or suspended while the device was stopped. | `no_data` |
 | A replaced spool whose rows' times hold the samples of another run | A destroyed row lay between two of those samples, or elsewhere in its extent (`TestStatementOmitsTheTimesWithinAnExtent`). | `lost`, `uncertain`, between all of them |
 | A replaced spool with a row whose channel list shore has only as a hash | The list had the channel, or another one in its place. Accepting a registration only after all its lists would delay live data, and a spool can have dropped them. | `lost`, `uncertain`, on every channel |
 | A restore, and a device that has not returned | It sent rows after the backup, or had stopped. | `uncertain`, and `lost` once it is removed |

@@ -16,12 +16,16 @@ func (s *Spool) createCloseStamp() uint64 {
 	if err != nil || stamp.Close() != nil {
 		return 0
 	}
-	return s.getCloseID()
+	closeID := s.getCloseID()
+	if createCloseWitness(s.options.CloseWitnessPath, closeID) != nil {
+		return 0
+	}
+	return closeID
 }
 
-// takeCloseStamp deletes the stamp, and reports whether it had closeID.
+// takeCloseStamp deletes the stamp and its witness, and reports whether both had closeID.
 func (s *Spool) takeCloseStamp(closeID uint64) bool {
-	isEqual := closeID != 0 && closeID == s.getCloseID()
+	isEqual := takeCloseWitness(s.options.CloseWitnessPath, closeID) && closeID != 0 && closeID == s.getCloseID()
 	_ = s.log.directory.Remove(closeStampName) // The next Close changes the ID of a stamp that remains.
 	return isEqual
 }

@@ -181,7 +181,9 @@ func (d *deliveryLedger) ConfirmLosses(extents []protocol.Extent, times []protoc
 	d.lostExtents = slices.DeleteFunc(d.lostExtents, func(lost extent) bool {
 		// One statement has all parts of a loss.
 		stated := lost.appendLoss(nil)[0]
-		return slices.ContainsFunc(extents, func(saved protocol.Extent) bool { return reflect.DeepEqual(saved, stated) })
+		return slices.ContainsFunc(extents, func(saved protocol.Extent) bool {
+			return reflect.DeepEqual(saved, stated)
+		})
 	})
 	d.lostTimes = slices.DeleteFunc(d.lostTimes, func(lost protocol.LostRange) bool {
 		return slices.Contains(times, lost)

@@ -56,6 +56,8 @@ type Options struct {
 	HostBootID uint32
 	// HostUptime is the time since then.
 	HostUptime time.Duration
+	// CloseWitnessPath is outside of any snapshot of the directory, or empty if that cannot be rolled back in place.
+	CloseWitnessPath string
 	// SkipRepeats keeps the digests that a RepeatFilter needs.
 	SkipRepeats bool
 }

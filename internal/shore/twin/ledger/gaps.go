@@ -492,8 +492,8 @@ func (c *channelRows) appendEndTimes(dst, known []history.MissingTimes) []histor
 	return history.AppendUnlessEmpty(append(dst, times), downtime)
 }
 
-// findNextStartMs returns the least time of the first later run that starts after afterMs and by c.latestMs, or else the
-// time that follows c.latestMs.
+// findNextStartMs returns the least time of the first later run that starts after afterMs and by c.latestMs, or else
+// the time that follows c.latestMs. The result is at most c.nextRunMs.
 func (c *channelRows) findNextStartMs(afterMs int64) int64 {
 	for _, later := range c.laterRuns {
 		if oldestMs := later.getOldestMs(); afterMs < oldestMs && oldestMs <= c.latestMs {
