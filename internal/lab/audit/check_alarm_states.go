@@ -39,6 +39,7 @@ func checkSupervision() {
 	changedMs, newest, linkAlarmMs, previousMs := map[*deviceRecord]int64{}, map[string]timestamp{}, getNowMs(),
 		getNowMs()
 	const holdOffMs = 35000
+	var wasListed map[*deviceRecord]bool
 	fetchFinalJournal := sync.OnceValue(func() []journalEvent { return fetchJournal(0) })
 	for ; isRecording.Load(); sleepMs(500) {
 		var reply struct{ Values []value }
@@ -62,10 +63,12 @@ func checkSupervision() {
 		for _, v := range reply.Values {
 			d, _ := parseStream(v.Stream)
 			isListed[d] = true
-			if v.AsOf != newest[v.Stream] || !v.Stale && v.Priority == "PRIORITY_HIGH" {
+			// A site that has lost a device counts its silence from its new registration.
+			if v.AsOf != newest[v.Stream] || !v.Stale && v.Priority == "PRIORITY_HIGH" || !wasListed[d] {
 				changedMs[d], newest[v.Stream] = getNowMs(), v.AsOf
 			}
 		}
+		wasListed = isListed
 		for d, timeMs := range changedMs {
 			if sentMs-timeMs > 12000 && sentMs-linkAlarmMs > holdOffMs && !d.isAccelerated && !d.hasClockSteps {
 				deferCheck(func() {
