@@ -54,6 +54,15 @@ An outage of the provider or of a twin must sign nobody out. That leaves three k
 | The signer is down | Its peers would need the token, and must agree on who uses it: after a partition, a second use of a rotating token can revoke the grant. That needs a quorum and a new protocol for secrets, and was not built. |
 | The first sign-in at a provider that needs consent | Discovery does not tell. `login consent` for all providers breaks Entra ID. `prompt=consent` with `max_age=0` is one value, but has the users of every provider consent each time. Repeating the authorization asks for a second login, and 0.5.0's clients would not do it. A twin therefore learns it once, on disk. |
 
+Smaller changes were weighed against 0.5.0's promise that a sign-in lasts 14 hours. Each breaks that for enabled users, so none was made.
+
+| Change | Why not |
+| --- | --- |
+| End a session at `invalid_grant` after a lost response | It was [the first version](../bugs/reads/paused-provider-ends-sessions.md). An overloaded provider then signs out the whole control room. |
+| End a session that nobody has confirmed for an hour | A twin's outage signs out its operators in mid-shift, and a disabled user still has that hour. |
+| Copy only tokens that do not rotate to the peers | Several twins can use those safely. But a provider that returns a new token at each refresh is not covered, even if the former one stays valid, and it needs the protocol for secrets too. |
+| Refuse a session whose sign-in no audit log has | It covers empty disks. A snapshot from between the sign-in and the sign-out equals a twin that was down. |
+
 ## Sessions that stay ended
 
 The first design recorded the time through which a user's, a group's or a provider's sessions had ended. Five bugs followed, because a twin does not know when a revision from its directory

@@ -1,5 +1,18 @@
 # Alarms: what stays open, and what is no bug
 
+## The dashboard after a loss of quorum
+
+A page that is opened between the return of a quorum and the next gateway report, for 1 to 2 s, says "Link down"
+(`TestDashboardThatOpensAfterALossOfQuorumBlamesNoLink`). Its values are rightly stale. The replies equal those after a cut of the link, so the page alone cannot tell.
+These options were compared by reading, and none was built.
+
+| Option | Why not |
+| --- | --- |
+| Take the absence of the `link` alarm as evidence | A site without rules, with slow channels or with only a lost downlink lacks it too. |
+| Take a young term as evidence | A change of leader during a real cut would then blame the twins. |
+| Name no cause in a page's first seconds | Each page that is opened during a real cut would name it late. |
+| A new field with the time for which the replica had no quorum | It is exact, but extends the API, and a restarted twin does not know that time. |
+
 ## No bug
 
 - Removing a rule or a device ends its alarms and alerts. An operator asks for that, and the journal has the event.
@@ -33,5 +46,5 @@
 One run of `second-shore-escalated-raise-corrected-to-earlier-edit` waited 60 s for the critical raise of an excursion that two edits had met
 during an outage. It did not recur in nine runs, and was not traced. It could be a missed page.
 
-One audit of 60 devices (seed 71) found no `device` alarm for a silent device in three requests within a second, after a wipe of all twins. A restored site gives
-a device a minute to register, and the check allows 75 s, so it may have met the end of that wait. It was not traced.
+One audit of 60 devices (seed 71) found no `device` alarm for a silent device in three requests within a second, after a wipe of all twins. It was not run again, and
+fits [a fault of that check](../bugs/alarms/audit-counts-silence-from-a-lost-epoch.md).

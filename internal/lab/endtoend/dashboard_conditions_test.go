@@ -5,6 +5,7 @@ package endtoend_test
 import (
 	"fmt"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -156,6 +157,20 @@ func TestDashboardBlamesTheQuorumForTheReportsThatItHasPrevented(t *testing.T) {
 	p.waitForText("#alarm, #conditions li", `The twins had no quorum .*\|No gateway report since .* no quorum .*`)
 	p.mockGateway(`age: "45s"`)
 	p.waitForText("#alarm, #conditions li", `The link to this site is down.*\|Link down since .*`)
+}
+
+// No reply tells that the twins have just had no quorum.
+func TestDashboardThatOpensAfterALossOfQuorumBlamesNoLink(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t)
+	f.setMode(apitest.Isolated)
+	f.setMode(apitest.Healthy)
+	p := openPage(startBrowser(t), t, f.url+"&view=fleet")
+	evaluate[bool](p, freezeClocks)
+	p.mockGateway(`age: "31s"`)
+	p.waitForText(firstSiteState, "(Link down|Reconnecting, silent) for .*")
+	state := expect.Must(p.readTexts(firstSiteState))[0]
+	expect.Failure(t, strings.HasPrefix(state, "Link down"), "the site reads %q", state)
 }
 
 func TestDashboardPromisesNoCompletionWhileTheBacklogGrows(t *testing.T) {
