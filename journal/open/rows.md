@@ -43,9 +43,8 @@ failed `TestFalseResultDoesNotEndTheWaitOfEarlierOnes`. Both need a held result 
 | Seed 14200024 of the clean stops: a device's last row never becomes live | The device crashes before it has learned of a restore, and writes for 0.4 s more. Those rows lie within the crash's margin below the as-of floor, so P4 keeps them from being live. The values are stale. The checker allows that only for rows that were refused. |
 | Seed 14400620 of the alarms: a right timestamp is refused below the as-of floor | All twins' clocks are ten years behind at a recovery. The value is stale. It is not traced. |
 | Seed 15000000 of the slow lanes: a destroyed reading precedes its gap | A start's first scan has a slow channel's sample, and a rollback takes the next, half an interval later. The gap of a crash starts one interval after the last sample. Starting it at once would take that sample's whole weight at every crash, since shore has no later time for the lane. |
-| Seed 14400030 of the dense test with limits: a missed alarm, and two that stay active | A device runs on three copies of its disk, with damage and steps of its clocks. Six of its events suffice, none of them damage or a step: a lost downlink, then a cut with a kill and two rollbacks, and 15 s later the return of a copy from between those two. The cause is not traced. |
 | Seed 14200196 of the operators, in some timings: an alarm is raised twice | It is not traced, and 52f002d1 has it too. |
-| `audit -seed 6` and `72`, with 16 lossy devices: silent devices have no alarm | The check excuses the time after a `link` alarm by the final journal. In seed 6 all twins were wiped later, which erased that evidence. Seed 72 is not traced. |
+| `audit -seed 6`, with 16 lossy devices: silent devices have no alarm | The check excuses the time after a `link` alarm by the final journal. In seed 6 all twins were wiped later, which erased that evidence. |
 | A black-box checker: rows that their device has stamped seem to be skipped | In the one run that was traced, a wipe and a recovery had taken them from the final history, so that checker had guessed their times, 1 ms too late. |
 
 The gap code anchors the unknown end of an unclosed run at timestamps, and most of its cases follow from that.

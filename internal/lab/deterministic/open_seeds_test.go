@@ -36,12 +36,6 @@ func TestPausedDeviceAcceptsRightTimestampsAfterClusterTimeHasStepped(t *testing
 	expect.NoError(t, err)
 }
 
-// A device runs on three copies of its disk, with damage and steps of its clocks.
-func TestAlarmsFollowThreeCopiesOfADamagedDisk(t *testing.T) {
-	t.Parallel()
-	expectOnlyViolations(t, newAlarmOptions(14400030, drawDenseFaultsWithLimits), "the alarm of wtg0001/")
-}
-
 // A start's first scan has a sample of a slow channel. A rollback destroys the next, which is half an interval later.
 func TestDestroyedReadingBeforeItsChannelWasDueIsInAGap(t *testing.T) {
 	t.Parallel()

@@ -6,6 +6,7 @@ import (
 
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
@@ -168,4 +169,49 @@ func TestClearOfAnOfflineCopyThatOutlastsTheOtherEndsItsExcursion(t *testing.T) 
 	o.backfill(offline, startMs+6000, startMs+6500, 10)
 	expect.Equal(t, "clears", o.listEventTimes("cleared"), []int64{6000})
 	expect.Equal(t, "active", o.getAlarm("a", "overspeed").IsActive, false)
+}
+
+func TestFurtherRowsOfANewerDiskCopyCompleteAnOnDelay(t *testing.T) {
+	o := newOrderFixture(t, 2*time.Second)
+	first := o.device
+	o.runNumber(25, 1500*time.Millisecond, o.live)
+	o.restartOnOlderCopy()
+	o.runNumber(10, time.Second, o.live)
+	o.sendCheckpoint()
+	o.restoreSnapshot(o.takeSnapshot())
+	o.startOtherCopy()
+	o.backfill(first, startMs+2600, startMs+3500, 25)
+	o.expectEvents("raised 3100")
+	expect.Equal(t, "active", o.getAlarm("a", "overspeed").IsActive, false)
+}
+
+func TestClearOfACopyThatRanOfflineSplitsAnExcursionOfTheOther(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.runNumber(25, time.Second, o.live)
+	o.restartOnOlderCopy()
+	o.runNumber(25, time.Second, o.live)
+	o.runNumber(10, time.Second, o.live)
+	o.backfill(o.returnToOfflineCopy(), startMs+2500, startMs+3000, 10)
+	expect.Equal(t, "raises", o.listEventTimes("raised"), []int64{1100, 4100})
+	expect.Equal(t, "possible repeats", o.listPossibleRepeats(), []int64{4100})
+}
+
+// The value 18 is in the deadband, so only the other copy's readings can end the offline copy's excursion.
+func TestExcursionOfACopyThatRanOfflineEndsAtALaterClearOfTheOther(t *testing.T) {
+	for clearDuration, isActive := range map[time.Duration]bool{time.Second: false, 200 * time.Millisecond: true} {
+		o := newOrderFixtureWithRule(t, alarmrule.Rule{
+			Name: "overspeed", Condition: "speed > 20", Deadband: 5, OffDelay: 500 * time.Millisecond,
+		})
+		o.restartOnOlderCopy()
+		o.runNumber(18, time.Second, o.live)
+		o.sendCheckpoint()
+		o.runNumber(10, clearDuration, o.live)
+		o.runNumber(18, time.Second, o.live)
+		offline := o.returnToOfflineCopy()
+		o.backfill(offline, startMs+1100, startMs+1500, 18)
+		o.restoreSnapshot(o.takeSnapshot())
+		o.backfill(offline, startMs+1500, startMs+2000, 25)
+		expect.Equal(t, "raises", o.listEventTimes("raised"), []int64{1500})
+		expect.Equal(t, "active", o.getAlarm("a", "overspeed").IsActive, isActive)
+	}
 }

@@ -22,7 +22,11 @@ type orderFixture struct {
 }
 
 func newOrderFixture(t *testing.T, onDelay time.Duration) *orderFixture {
-	f, _ := newAlarmFixture(t, alarmrule.Rule{Name: "overspeed", Condition: "speed > 20", OnDelay: onDelay})
+	return newOrderFixtureWithRule(t, alarmrule.Rule{Name: "overspeed", Condition: "speed > 20", OnDelay: onDelay})
+}
+
+func newOrderFixtureWithRule(t *testing.T, rule alarmrule.Rule) *orderFixture {
+	f, _ := newAlarmFixture(t, rule)
 	device := newTestDevice(t, "a", newTestChannels())
 	o := &orderFixture{fixture: f, device: device, live: device.startSegment(schema.High, false)}
 	o.runNumber(10, time.Second, o.live)

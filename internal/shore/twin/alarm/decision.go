@@ -66,6 +66,9 @@ func (e *evaluation) addDecision(key *sortKey, change transition) {
 		}
 		followsExclusion = index > 0 && t.decisions[index-1].isExclusion
 	}
+	if !change.isActive && e.recorder.engine.HasVersion(episodesVersion) {
+		e.clearedMs = change.timeMs
+	}
 	eventCount := len(e.recorder.pending)
 	// Such an exclusion can be that of keepStateOfOtherCopy.
 	mayRepeat := change.isActive && e.status.IsActive && followsExclusion && e.firstSender.Lineage > 1 &&
@@ -229,6 +232,7 @@ func (e *evaluation) compactDecisions(s *summary) {
 	if !s.last.exists() || start >= end {
 		return
 	}
+	start = e.findUnknownOrder().findCompactionStart(t.decisions, start, end)
 	kept := t.decisions[start:start]
 	for _, next := range t.decisions[start:end] {
 		switch last := len(kept) - 1; {

@@ -81,7 +81,7 @@ func (d *Device) AddFrame(frame *Frame) {
 	for _, p := range d.listFramePoints(frame) {
 		// A nominal frame extends the saved rows, and a widened one a gap.
 		if isPlain && p.end == rows.Start && rows.IsNominal == (p.timeline == nil || p.extendsSpan) &&
-			p.passClearSamples(frame) == len(frame.Rows.Times) {
+			p.passClearSamples(frame, d.engine) == len(frame.Rows.Times) {
 			p.end = rows.End
 		} else if column := d.findColumn(p, frame); column >= 0 && (hasRows || !rows.IsEmpty()) {
 			d.newEvaluation(p).addFrame(frame, column)

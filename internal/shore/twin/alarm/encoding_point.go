@@ -143,6 +143,8 @@ func (c *coder) codeDecision(d *decision) {
 	if d.isActive {
 		c.codeDifference(&d.timeMs, d.key.acceptedMs)
 		c.codeFloats(&d.value, &d.bound)
+	} else if c.version >= episodesVersion {
+		c.codeDifference(&d.timeMs, d.key.acceptedMs)
 	}
 	if c.version >= episodesVersion {
 		codeEnum(c, &d.reportedSeverity, alarmrule.Critical)
@@ -154,7 +156,13 @@ func (c *coder) codeClosedGap(gap *closedGap) {
 	c.codePositions(&gap.Start, &gap.End)
 	c.codeSortKey(&gap.previous)
 	codeOptional(c, &gap.next, c.codeDecision)
-	c.codeBools(&gap.hasClear, &gap.isMerged)
+	if c.codeBools(&gap.hasClear, &gap.isMerged); c.version >= episodesVersion {
+		c.codeBools(&gap.followsActive)
+		codeOptional(c, &gap.delay, func(delay *openDelay) {
+			c.codeReading(&delay.last)
+			c.codeRun(&delay.tail)
+		})
+	}
 }
 
 // codeRetiredPoints codes what the channel list and the rules do not give: the rule and channel of each retired point.
@@ -209,7 +217,7 @@ func (c *coder) codePoint(p *point) {
 		codeList(c, &p.closedGaps, c.codeClosedGap)
 	}
 	if c.version >= episodesVersion {
-		c.codeVarints(&p.contradictedMs)
+		c.codeVarints(&p.contradictedMs, &p.clearedMs)
 		codeList(c, &p.descriptionEnds, c.codeDescriptionEnd)
 	}
 	hasTimeline := p.timeline != nil

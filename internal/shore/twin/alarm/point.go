@@ -44,6 +44,8 @@ type point struct {
 	joined *decision
 	// closedGaps holds the gaps that were closed last, the oldest first.
 	closedGaps []closedGap
+	// clearedMs is the time of the last clear decision that was the newest one, or 0. It outlasts the timeline.
+	clearedMs int64
 	// priorMs is the timestamp up to which all readings but pending ones were saved before the point existed, or 0.
 	priorMs int64
 	// silencedMs is the cluster time at which the alarm was last silenced; see recorder.getSilencedMs.
@@ -96,8 +98,10 @@ type evaluation struct {
 
 // passClearSamples is the fast path for a stream in its normal state. It takes the leading rows of a live frame that
 // continues the point's rows and leaves it in that state, and returns their number.
-func (p *point) passClearSamples(frame *Frame) (rowCount int) {
-	if p.tail.zone != zoneClear || !p.tail.isDecided && (p.timeline != nil || p.status.IsActive) ||
+func (p *point) passClearSamples(frame *Frame, engine *Engine) (rowCount int) {
+	// From episodesVersion on, clearedMs needs the off delay of an inactive alarm too.
+	if p.tail.zone != zoneClear ||
+		!p.tail.isDecided && (p.timeline != nil || p.status.IsActive || engine.HasVersion(episodesVersion)) ||
 		p.sampleCause != CauseNone || p.status.Cause != CauseNone || p.last.scope != frame.TimestampScope ||
 		p.last.revision != p.revision {
 		return 0
@@ -198,7 +202,7 @@ func (e *evaluation) addLiveFrame(frame *Frame, column int, isNewest bool) {
 	hidesCrossings := isUnguarded || lacksSamples
 	row := 0
 	if frame.IsLive && isNewest && !hidesCrossings {
-		row = e.passClearSamples(frame)
+		row = e.passClearSamples(frame, e.recorder.engine)
 	}
 	live := summary{last: e.last, tail: e.tail}
 	var fresh Sample

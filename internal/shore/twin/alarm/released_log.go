@@ -55,8 +55,28 @@ func (e *Engine) ActivateEpisodes(host Host, nowMs int64) {
 			p.activateDescriptions()
 		}
 	}
+	e.resetClearTimes()
 	e.hideRuleChannels(host.ListDevices())
 	e.BindDevices(host, host.ListDevices(), nowMs)
+}
+
+// resetClearTimes makes e equal to its copy from a snapshot before episodesVersion, which has no time of a clear.
+func (e *Engine) resetClearTimes() {
+	resetTime := func(d *decision) {
+		if d != nil && !d.isActive {
+			d.timeMs = 0
+		}
+	}
+	for _, d := range e.devices {
+		for _, p := range d.points {
+			for _, gap := range p.closedGaps {
+				resetTime(gap.next)
+			}
+			for index := 0; p.timeline != nil && index < len(p.timeline.decisions); index++ {
+				resetTime(&p.timeline.decisions[index])
+			}
+		}
+	}
 }
 
 func (e *Engine) activateVersion(host Host, version uint8) {

@@ -59,6 +59,9 @@ func (s *scenario) restoreEngine() error {
 		state = s.engine.AppendDeviceState(state, index)
 	}
 	original, reader := s.engine, wire.NewReader(state)
+	if !original.HasVersion(episodesVersion) {
+		original.resetClearTimes()
+	}
 	s.engine = ReadEngine(reader, func(string) *schema.Schema { return s.schema })
 	return cmp.Or(reader.Finish(), compareState(reflect.ValueOf(original), reflect.ValueOf(s.engine)))
 }

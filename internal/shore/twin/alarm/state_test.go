@@ -27,7 +27,7 @@ func isFieldUnused(value reflect.Value, name string) bool {
 	case reflect.TypeFor[summary]():
 		return name == "head" && !value.FieldByName("hasSeveralRuns").Bool()
 	case reflect.TypeFor[transition]():
-		return name != "isActive" && !value.FieldByName("isActive").Bool()
+		return name != "isActive" && name != "timeMs" && !value.FieldByName("isActive").Bool()
 	case reflect.TypeFor[point]():
 		return name == "column" && value.FieldByName("channelIndex").Int() == retiredIndex
 	}

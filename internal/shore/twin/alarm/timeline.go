@@ -32,6 +32,9 @@ func (e *evaluation) newTimeline() *timeline {
 	state := decision{isRaised: true, isExclusion: e.wasExcluded}
 	if state.isActive = e.status.IsActive && !e.wasExcluded; e.recorder.engine.HasVersion(episodesVersion) {
 		state.reportedSeverity = new(e.getNewestRaise()).getSeverity(e.rule)
+		if !state.isActive {
+			state.timeMs = e.clearedMs
+		}
 	}
 	return &timeline{
 		spans:     []span{{position.Range{End: e.end}, summary{last: e.last, tail: e.tail}}},
@@ -45,11 +48,17 @@ func (e *evaluation) ensureTimeline() {
 	}
 }
 
+// findSpan returns the index of the span that has start or ends there, or else the index for such a span.
+func (t *timeline) findSpan(start position.Position) (index int, isFound bool) {
+	index = sort.Search(len(t.spans), func(index int) bool { return !t.spans[index].End.IsBefore(start) })
+	return index, index < len(t.spans) && !start.IsBefore(t.spans[index].Start)
+}
+
 // addSavedFrame evaluates the readings in column that no span has. It returns the index of the span with the frame.
 func (e *evaluation) addSavedFrame(frame *Frame, column int) int {
 	t, rows := e.timeline, frame.Positions.Range
-	index := sort.Search(len(t.spans), func(index int) bool { return !t.spans[index].End.IsBefore(rows.Start) })
-	if index == len(t.spans) || rows.Start.IsBefore(t.spans[index].Start) {
+	index, isFound := t.findSpan(rows.Start)
+	if !isFound {
 		t.spans = slices.Insert(t.spans, index, span{Range: position.Range{Start: rows.Start, End: rows.Start}})
 	}
 	for row := range frame.Rows.Times {
@@ -215,10 +224,10 @@ func (e *evaluation) closeGap(index int, frame *Frame, hasLost func(position.Ran
 	// A later start can be on a disk that was rolled back, and so not know that the gap had rows. Between two starts,
 	// measureDistance tells whether a reading is missing.
 	if !isAdjacent && from.SharesBoot(to) && (hasLost(gap) || !isPassed && !e.settled.SharesBoot(to)) {
+		e.recordClosedGap(index, gap, false)
 		before.interrupt()
-		e.recordClosedGap(index, gap)
-	} else if !isAdjacent && !from.SharesBoot(to) {
-		e.recordClosedGap(index, gap)
+	} else if !from.SharesBoot(to) {
+		e.recordClosedGap(index, gap, isAdjacent)
 	}
 	e.mergeSpans(index)
 	return true
@@ -239,8 +248,8 @@ func (e *evaluation) closeSettledGaps(hasLost func(position.Range) bool) {
 		e.finishSpan(index)
 	}
 	for len(t.spans) > maxFormerSpanCount && t.spans[maxFormerSpanCount].End.IsBefore(e.settled.WithIndex(0)) {
+		e.recordClosedGap(0, position.Range{Start: t.spans[0].End, End: t.spans[1].Start}, false)
 		t.spans[0].interrupt()
-		e.recordClosedGap(0, position.Range{Start: t.spans[0].End, End: t.spans[1].Start})
 		e.mergeSpans(0)
 		e.finishSpan(0)
 	}

@@ -20,6 +20,8 @@ const PossibleRepeatComment = "possible repeat: the order of the readings is unk
 type unknownOrder struct {
 	fromMs   int64
 	endIndex int
+	// firstSender is that of the Device from episodesVersion on, and zero before.
+	firstSender position.Position
 }
 
 func (u unknownOrder) contains(decisions []decision, index int) bool {
@@ -28,7 +30,23 @@ func (u unknownOrder) contains(decisions []decision, index int) bool {
 
 // separates reports whether the decision at index, which is positive, need not follow the one before it.
 func (u unknownOrder) separates(decisions []decision, index int) bool {
-	return u.contains(decisions, index) && !decisions[index-1].key.end.SharesBoot(decisions[index].key.end)
+	previous, key := &decisions[index-1].key, &decisions[index].key
+	// A key without a time is the other copy's state, which repeatState has given the position of a start.
+	return u.contains(decisions, index) &&
+		(!previous.end.SharesBoot(key.end) || previous.acceptedMs == 0 && key.end.IsBefore(u.firstSender))
+}
+
+// findCompactionStart returns start, or the index of the last excursion before end if only u separates it from the
+// previous one and its raise is a later decision. Merging the two would lose it if a clear precedes that raise.
+func (u unknownOrder) findCompactionStart(decisions []decision, start, end int) int {
+	for index := end - 1; u.firstSender.Lineage > 0 && index > start; index-- {
+		if !decisions[index].isActive || decisions[index].isRaised {
+			break
+		} else if u.separates(decisions, index) {
+			return index
+		}
+	}
+	return start
 }
 
 // findUnknownOrder selects the decisions that are out of order, and those that can follow one of them.
@@ -40,6 +58,9 @@ func (e *evaluation) findUnknownOrder() unknownOrder {
 		} else if key.acceptedMs == 0 && index+1 == result.endIndex && e.recorder.engine.HasVersion(6) {
 			result.endIndex++ // repeatState has added it.
 		}
+	}
+	if result.endIndex > 0 && e.recorder.engine.HasVersion(episodesVersion) {
+		result.firstSender = e.firstSender
 	}
 	return result
 }
@@ -66,7 +87,10 @@ func (e *evaluation) isOutOfOrder(end position.Position, timeMs int64) bool {
 
 // checkOrder follows the raise of the decision at index. Its events start at the pending one at startIndex.
 func (e *evaluation) checkOrder(unknown unknownOrder, index, startIndex int) {
-	if e.hasUnorderedSample || unknown.contains(e.timeline.decisions, index) {
+	previous := &e.timeline.decisions[max(index-1, 0)]
+	followsOtherCopy := previous.isExclusion && previous.key == sortKey{end: e.firstSender} &&
+		e.firstSender.Lineage > 1 && e.recorder.engine.HasVersion(episodesVersion)
+	if e.hasUnorderedSample || followsOtherCopy || unknown.contains(e.timeline.decisions, index) {
 		e.markPossibleRepeat(e.timeline.decisions[index].timeMs, startIndex)
 	}
 }
@@ -137,6 +161,9 @@ func (e *evaluation) keepStateOfOtherCopy(added *decision) {
 		}
 		return
 	}
+	if !added.isActive {
+		e.splitExcursionAt(added.timeMs)
+	}
 	last := t.decisions[len(t.decisions)-1]
 	isOfOtherCopy := last.key.end.Lineage < e.firstSender.Lineage || last.key.acceptedMs == 0
 	if !isOfOtherCopy || last.isExclusion || last.key.compare(&added.key) > 0 ||
@@ -180,7 +207,11 @@ func (e *evaluation) addRowsOfClosedGap(frame *Frame, column int) {
 	}
 	rows, moved := t.spans[index].Intersect(frame.UnexpectedRows), *frame
 	moved.Rows = frame.selectSamples(rows, column, e.rule.createdMs)
+	delay := e.takeOpenDelay(rows.Start, frame.Ledger)
 	rows.Start.Lineage, rows.End.Lineage = frame.SenderStart.Lineage, frame.SenderStart.Lineage
+	if delay != nil {
+		t.resumeDelay(delay, rows.Start)
+	}
 	// No reading holds across the rows between two such frames.
 	moved.Positions.Range, moved.Ledger = rows, lostRows{}
 	// Later readings have decided the alarm's state, so that decision stays the last.
@@ -190,6 +221,10 @@ func (e *evaluation) addRowsOfClosedGap(frame *Frame, column int) {
 	hasClear := slices.ContainsFunc(t.decisions, func(d decision) bool {
 		return !d.isActive && d.key.end.SharesBoot(rows.End)
 	})
+	if gap := e.findClosedGap(frame.UnexpectedRows); hasClear && gap != nil && gap.followsActive {
+		e.raiseAfterClosedGap(frame.UnexpectedRows)
+		return
+	}
 	// The first decision of a timeline has no key.
 	joined, runStart := e.joined, frame.Positions.End.WithIndex(0)
 	if !hasClear || joined == nil || joined.key.end.Lineage != 0 && joined.key.end.IsBefore(runStart) {
@@ -204,8 +239,21 @@ func (e *evaluation) addRowsOfClosedGap(frame *Frame, column int) {
 	}
 }
 
+// resumeDelay lets the readings from start on continue delay, unless a span has that position.
+func (t *timeline) resumeDelay(delay *openDelay, start position.Position) {
+	if index, isFound := t.findSpan(start); !isFound {
+		last := delay.last
+		last.end = start
+		t.spans = slices.Insert(t.spans, index,
+			span{position.Range{Start: start, End: start}, summary{first: last, last: last, tail: delay.tail}})
+	}
+}
+
 // recordJoin follows the continuation of the active decisions in earlier by the first of later, of another start.
 func (e *evaluation) recordJoin(earlier, later []decision) {
+	if e.recorder.engine.HasVersion(episodesVersion) {
+		return // closedGap.followsActive records it.
+	}
 	e.joined = &decision{key: earlier[len(earlier)-1].key, transition: later[0].transition}
 	index := slices.IndexFunc(later, func(d decision) bool { return d.isRaised || !d.isActive })
 	if index >= 0 && later[index].isActive && !earlier[0].isRaised {
