@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/schema"
@@ -20,10 +21,11 @@ import (
 func (r *renderer) resolveExpressionRules(plan *Plan) (*Plan, error) {
 	resolved := *plan
 	resolved.Sites = slices.Clone(plan.Sites)
+	getUnits := sync.OnceValue(func() channelUnits { return readChannelUnits(plan, r.archivedLists) })
 	var problems []error
 	for index := range resolved.Sites {
 		site := &resolved.Sites[index]
-		err := r.resolveSiteRules(site)
+		err := r.resolveSiteRules(site, getUnits)
 		if err = cmp.Or(err, config.ValidateAlarmRules(site.Name, site.Alarms)); err != nil {
 			problems = append(problems, fmt.Errorf("site %q: %w", site.Name, err))
 		}
@@ -31,7 +33,7 @@ func (r *renderer) resolveExpressionRules(plan *Plan) (*Plan, error) {
 	return &resolved, errors.Join(problems...)
 }
 
-func (r *renderer) resolveSiteRules(site *Site) error {
+func (r *renderer) resolveSiteRules(site *Site, getUnits func() channelUnits) error {
 	if len(site.Alarms) == 0 {
 		return nil
 	}
@@ -55,6 +57,7 @@ func (r *renderer) resolveSiteRules(site *Site) error {
 			err = r.addRuleChannel(site, lists, rule)
 		default:
 			err = checkNotArithmetic(rule.Condition, lists)
+			r.appendPlannedUnit(site, channels, rule, getUnits)
 		}
 		if err != nil {
 			problems = append(problems, fmt.Errorf("alarm rule %q: %w", rule.Name, err))

@@ -48,6 +48,8 @@ type renderer struct {
 	// earlierPlan is the number under which the plan has been applied before, or 0 for the present plan.
 	earlierPlan uint64
 	isUndo      bool
+	// archivedLists holds the paths of the channel lists of earlier plans.
+	archivedLists []string
 	// isRotation means that previous has changes that must be recorded before any file has their effects.
 	isRotation bool
 }
@@ -70,6 +72,7 @@ func loadRenderer(directory string, replaced []string) (*renderer, error) {
 		return nil, err
 	}
 	r.previous.mergeGeneratedFiles(directory, authority)
+	r.archivedLists = listArchivedLists(directory)
 	return r, nil
 }
 

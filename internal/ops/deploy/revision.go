@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"os/user"
@@ -99,6 +100,15 @@ func (r *renderer) addRevisionFiles(directory string, signed *revision.Revision)
 
 func getArchivedPlanPath(number uint64) string {
 	return path.Join(archiveName, strconv.FormatUint(number, 10)+".yaml")
+}
+
+// listArchivedLists returns the paths of the channel lists that archivePlan has added to directory.
+func listArchivedLists(directory string) (paths []string) {
+	names, _ := fs.Glob(os.DirFS(directory), archiveName+"/*.csv") // The pattern is valid.
+	for _, name := range names {
+		paths = append(paths, filepath.Join(directory, name))
+	}
+	return paths
 }
 
 // archivePlan adds to files what PrepareEarlier needs in order to render plan again.

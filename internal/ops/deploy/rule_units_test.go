@@ -1,0 +1,58 @@
+package deploy
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/ops/revision"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+const listInKelvin = "channel,unit,bound,max_bound,priority\noil,K,0.5,2,high\nspeed,rpm,1,2,high\nspare,,1,2,low\n"
+
+func addRules(t *testing.T, directory, rules string) {
+	editFile(t, filepath.Join(directory, PlanName), "  link_kbps:", "  alarms: ["+rules+"]\n  link_kbps:")
+}
+
+func listConditions(t *testing.T, source *revision.Revision) (conditions []string) {
+	var settings config.Twin
+	expect.NoError(t, config.DecodePart(source, source.Settings, &settings))
+	for _, rule := range settings.AlarmRules["fenmark"] {
+		conditions = append(conditions, rule.Condition)
+	}
+	return conditions
+}
+
+func TestNewRuleStatesTheUnitIfAnEarlierListHasAnother(t *testing.T) {
+	directory := expect.Must(createDeployment(t, listInKelvin))
+	editFile(t, filepath.Join(directory, "channels.csv"), ",K,", ",degC,")
+	addRules(t, directory, "{name: a, condition: oil > 65}, {name: b, condition: 'o* > 65'}, "+
+		"{name: c, condition: speed > 9}")
+	first := applyRevision(directory)
+	expect.Equal(t, "the conditions", listConditions(t, first), []string{"oil > 65 degC", "o* > 65 degC", "speed > 9"})
+	expect.Equal(t, "the revision of the next apply", applyRevision(directory).Number, first.Number)
+}
+
+func TestRuleThatSelectsAStreamWithoutAUnitStatesNone(t *testing.T) {
+	directory := expect.Must(createDeployment(t, listInKelvin))
+	editFile(t, filepath.Join(directory, "channels.csv"), ",rpm,", ",Hz,")
+	addRules(t, directory, "{name: a, condition: 'sp* > 9'}")
+	expect.Equal(t, "the conditions", listConditions(t, applyRevision(directory)), []string{"sp* > 9"})
+}
+
+func TestOnlyAnUndoChangesTheUnitOfAThresholdThatStatesNone(t *testing.T) {
+	directory := expect.Must(createDeployment(t, listInKelvin))
+	addRules(t, directory, "{name: a, condition: oil > 338}")
+	earlier := applyRevision(directory)
+	editFile(t, filepath.Join(directory, "channels.csv"), ",K,", ",degC,")
+	_, err := Prepare(directory, nil)
+	expectText(t, fmt.Sprint(err), "write the unit after the threshold")
+	editFile(t, filepath.Join(directory, PlanName), "338", "65 degC")
+	undo := expect.Must(PrepareEarlier(directory, earlier.Plan, applyRevision(directory), true))
+	expect.Equal(t, "the conditions", listConditions(t, undo.Revision), []string{"oil > 338 K"})
+	expect.NoError(t, undo.Write())
+	rotation := expect.Must(AdvanceRotation(directory, undo.Revision, nil, true)).Change
+	expect.Equal(t, "the conditions in a rotation", listConditions(t, rotation.Revision), []string{"oil > 338 K"})
+}

@@ -1,0 +1,22 @@
+# A planned rule that came with a corrected unit took the former one
+
+**Found by:** an independent, model-made test of the operator's tools, with simulated data: `operator-new-rule-keeps-former-unit`. 0.5.0 has it too.
+
+**Symptom.** One rollout changed a channel from `K` to `degC` and added `y > 65`. Both commands succeeded, and the rule stayed undetermined for good. The undo of
+a change of unit was refused.
+
+**Cause.** The twins take the rules before the devices take their lists, and gave the rule the unit of the list that was still registered. `apply` assumed the planned one.
+
+**Fix.** If any present or archived list has a selected channel in another unit, `apply` writes the planned unit into the revision's rule. That also covers
+offline devices, `--devices`, undos and restores, works with twins of 0.5.0, and repairs a rule that has the wrong unit already.
+
+| Option | Why not |
+| --- | --- |
+| State the unit in every rule | The upgrade would edit every such rule, which restarts its delays. |
+| Record changed units in the directory's state | It would miss earlier changes, and 0.5.0 refuses unknown keys there. |
+
+**Cost.** Such a rule is edited once, and its condition shows the unit. `apply` reads the archived lists if a rule has no unit.
+
+**Limit.** A rule that also selects a stream without a unit stays as it is, since a stated unit would exclude that stream. It can still take a former unit, and is then undetermined with `other_unit`.
+
+**Test.** `TestNewRuleStatesTheUnitIfAnEarlierListHasAnother`, `TestOnlyAnUndoChangesTheUnitOfAThresholdThatStatesNone`, `TestRuleThatSelectsAStreamWithoutAUnitStatesNone`.
