@@ -35,11 +35,13 @@ func TestNewRuleStatesTheUnitIfAnEarlierListHasAnother(t *testing.T) {
 	expect.Equal(t, "the revision of the next apply", applyRevision(directory).Number, first.Number)
 }
 
-func TestRuleThatSelectsAStreamWithoutAUnitStatesNone(t *testing.T) {
+func TestNewRuleThatAlsoSelectsAStreamWithoutAUnitGetsThePlannedOne(t *testing.T) {
 	directory := expect.Must(createDeployment(t, listInKelvin))
 	editFile(t, filepath.Join(directory, "channels.csv"), ",rpm,", ",Hz,")
 	addRules(t, directory, "{name: a, condition: 'sp* > 9'}")
-	expect.Equal(t, "the conditions", listConditions(t, applyRevision(directory)), []string{"sp* > 9"})
+	// A unit in the condition would be no fix, since it excludes the stream "spare".
+	condition := listConditions(t, applyRevision(directory))[0]
+	expect.Failure(t, condition == "sp* > 9", "the twins have to infer the unit of %q", condition)
 }
 
 func TestOnlyAnUndoChangesTheUnitOfAThresholdThatStatesNone(t *testing.T) {

@@ -19,4 +19,4 @@ offline devices, `--devices`, undos and restores, works with twins of 0.5.0, and
 
 **Limit.** A rule that also selects a stream without a unit stays as it is, since a stated unit would exclude that stream. It can still take a former unit, and is then undetermined with `other_unit`.
 
-**Test.** `TestNewRuleStatesTheUnitIfAnEarlierListHasAnother`, `TestOnlyAnUndoChangesTheUnitOfAThresholdThatStatesNone`, `TestRuleThatSelectsAStreamWithoutAUnitStatesNone`.
+**Test.** `TestNewRuleStatesTheUnitIfAnEarlierListHasAnother`, `TestOnlyAnUndoChangesTheUnitOfAThresholdThatStatesNone`, `TestNewRuleThatAlsoSelectsAStreamWithoutAUnitGetsThePlannedOne`.
