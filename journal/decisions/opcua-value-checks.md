@@ -15,7 +15,7 @@ counted as a confirmation.
 | Wait for the Read between two Publish requests | Not built. A queue of one value overwrites changes meanwhile, and a server that answers each request with one waiting message falls behind without limit. |
 | Queue whole rounds behind one Read at a time | Built first (195d569e). One `low` tag's Read of 1.2 s [made `high` stale](../bugs/sources/fixes-one-slow-unit-makes-high-stale.md) in 52 to 81% of the replies. |
 | **Queue whole rounds for 250 ms, and then only the slow nodes** | Chosen. `high` was stale in 0 of 100 replies there. With a Read of 400 ms, history had all 2,297 changes of a run with six faults. |
-| **From a round trip of 100 ms on, send the Read just after each Publish request** | Chosen too. At 0.7 s, `high` was stale in 0 to 3 of 100 replies in five runs, against 36 without it, and 0 or 1 before any value waited. It counts only if it left within the fastest Read's duration before the values arrived. A server that delays every Read's response after reading can therefore hide a change for that long. |
+| **From a round trip of 350 ms on ([first 100 ms](../bugs/sources/clients-unit-checks-leave-gaps-before-changes.md)), send the Read just after each Publish request** | Chosen too. At 0.7 s, `high` was stale in 0 to 3 of 100 replies in five runs, against 36 without it, and 0 or 1 before any value waited. It counts only if it left within the fastest Read's duration before the values arrived. A server that delays every Read's response after reading can therefore hide a change for that long. |
 
 A check that ends within half a publishing interval is awaited, so that a fast server's values wait for one round trip and not for the next round.
 

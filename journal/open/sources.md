@@ -79,3 +79,17 @@ The device then receives exactly what it does if the input rests, so it gives bo
 | `no_data` after each start and reconnection | Right | A rule misses its alarm beside fresh inputs. That was [a reported bug](../bugs/rows/clients-restart-forgets-unretained-slow-input.md). |
 
 A running device that loses a connection without a queue [gives `no_data`](../bugs/sources/sources-outage-hides-slow-input-change.md).
+
+## The round trip of a check
+
+A value is good only after a Read of its unit, and a round waits whole for that. `high` is then stale in some replies where 0.5.0, which passed values of a wrong unit, has none.
+
+| Replies of 150 with a stale `high` tag, on a busy machine | 700 ms away | 150 ms away, with 600 idle tags on 1 Mbps |
+| --- | --- | --- |
+| 0.5.0 | 0, at ages of up to 1.93 s | 0 |
+| As now | 6 and 8 | 1 and 6, of a held tag |
+| No check beside the Publish requests | 45 to 80 | The same code |
+| That check 15 ms after each request instead of 60 ms | 1 | Not applicable |
+
+The last was not kept: a jitter above 15 ms would void the check, which costs the whole round trip of the row before. Releasing confirmed values ahead of their round was not built.
+It is the path of a slow check, which splits scans and ends the held samples of each tag that waits.

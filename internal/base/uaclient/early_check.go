@@ -10,8 +10,11 @@ import (
 )
 
 const (
-	// minEarlyRoundTrip is the round trip from which a check accompanies each Publish request.
-	minEarlyRoundTrip = 100 * time.Millisecond
+	// minEarlyRoundTrip is the round trip from which a check accompanies each Publish request. Waiting for it delays
+	// the next request, so it is only for servers whose values would be stale after a further round trip.
+	minEarlyRoundTrip = 350 * time.Millisecond
+	// maxIdleItemCount limits the items of high priority that such a check reads although they have not just changed.
+	maxIdleItemCount = 32
 	// earlyCheckMargin covers the jitter of the network and of the server's publishing.
 	earlyCheckMargin = 40 * time.Millisecond
 )
@@ -22,7 +25,8 @@ func (c *Client) getEarlyDelay() time.Duration {
 }
 
 // startEarlyCheck precedes a round on a distant server, whose values would otherwise wait for a second round trip. It
-// reads the metadata of those items of commonGroup that have changed in the last two rounds, or returns nil.
+// reads the metadata of the items of commonGroup that have changed in the last two rounds, have a high priority or have
+// been polled, or returns nil.
 func (c *Client) startEarlyCheck(ctx context.Context) *valueCheck {
 	idleOrdinal := c.roundOrdinals[0]
 	c.roundOrdinals = [2]uint64{c.roundOrdinals[1], c.lastOrdinal}
@@ -30,14 +34,17 @@ func (c *Client) startEarlyCheck(ctx context.Context) *valueCheck {
 		return nil
 	}
 	check := &valueCheck{poll: &poll{}, startedAt: time.Now().Add(c.getEarlyDelay())}
-	caches := map[*typeCache]bool{}
+	caches, hasPollResult := map[*typeCache]bool{}, c.valuePoll.isDone()
 	for _, item := range c.session.Items {
 		m := item.metadata
 		if item.IgnoresUnit || !IsGood(m.Status) {
 			m.property = nil
 		}
-		if item.checkGroup == commonGroup && !item.IsPolled() && (m.property != nil || item.hasStructure) &&
-			item.lastOrdinal > idleOrdinal {
+		isExpected := item.lastOrdinal > idleOrdinal || item.HasHighPriority && item.priority < maxIdleItemCount
+		if item.IsPolled() {
+			isExpected = hasPollResult
+		}
+		if isExpected && item.checkGroup == commonGroup && (m.property != nil || item.hasStructure) {
 			check.items, check.previous = append(check.items, item), append(check.previous, m)
 			check.units, caches[m.types] = append(check.units, nodeUnit{property: m.property}), true
 		}

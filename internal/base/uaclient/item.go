@@ -49,6 +49,8 @@ type Item struct {
 	LastUnit *Unit `json:",omitempty"`
 	// IgnoresUnit is set by a caller that needs no confirmation of each value's unit.
 	IgnoresUnit bool `json:"-"`
+	// HasHighPriority is set by the caller, and means that a further round trip can make its values stale.
+	HasHighPriority bool `json:"-"`
 	// Refusal is not good if the server has refused the item, which then delivers nothing.
 	Refusal ua.StatusCode `json:"-"`
 

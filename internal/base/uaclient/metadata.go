@@ -1,6 +1,7 @@
 package uaclient
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -42,18 +43,11 @@ func listNodes(items []*Item) []*ua.NodeID {
 	return mapSlice(items, func(item *Item) *ua.NodeID { return item.Node })
 }
 
-// runMetadataRead can run beside Receive. It looks for the properties again if findsProperties.
-func (c *Client) runMetadataRead(ctx context.Context, r *metadataRead, findsProperties bool) (err error) {
-	if findsProperties {
-		r.units, err = c.readUnits(ctx, listNodes(r.items))
-	} else {
-		r.units = mapSlice(r.previous, func(m metadata) nodeUnit {
-			if m.IsPending() { // There is nothing to confirm, and its Read may be what times out.
-				m.property = nil
-			}
-			return m.nodeUnit
-		})
-		err = c.readUnitProperties(ctx, r.units)
+// runMetadataRead can run beside Receive. On a slow link, the response of one large Read would delay the notifications.
+func (c *Client) runMetadataRead(ctx context.Context, r *metadataRead) (err error) {
+	for batch := range slices.Chunk(r.items, maxOperationsPerRequest) {
+		units, batchErr := c.readUnits(ctx, listNodes(batch))
+		r.units, err = append(r.units, units...), cmp.Or(err, batchErr)
 	}
 	if err == nil {
 		caches := mapSlice(r.previous, func(m metadata) *typeCache { return m.types })
@@ -175,7 +169,7 @@ func (c *Client) startMetadataCheck(ctx context.Context, check *metadataCheck, i
 			(isFull || item.metadata.IsPending() || item.metadata.types.isOutdated)
 	}
 	check.poll = c.startPoll(ctx, isDue,
-		func(ctx context.Context, p *poll) error { return c.runMetadataRead(ctx, &p.metadataRead, true) })
+		func(ctx context.Context, p *poll) error { return c.runMetadataRead(ctx, &p.metadataRead) })
 }
 
 // finishMetadataCheck follows a round that began after the check's end, and so had the values that precede a change.

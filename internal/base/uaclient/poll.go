@@ -78,8 +78,7 @@ func (c *Client) stopPolls() {
 	c.stopChecks()
 }
 
-// startValuePoll reads the items that are polled or need a Read, if that is due. It then reads their metadata, because
-// only a notification says that this has changed.
+// startValuePoll reads the items that are polled or need a Read, if that is due.
 func (c *Client) startValuePoll(ctx context.Context) {
 	if c.valuePoll != nil || time.Now().Before(c.pollAt) {
 		return
@@ -88,12 +87,8 @@ func (c *Client) startValuePoll(ctx context.Context) {
 		c.pollAt = time.Now().Add(c.options.ScanInterval)
 	}
 	c.valuePoll = c.startPoll(ctx, func(item *Item) bool { return item.IsPolled() || item.needsRead },
-		func(ctx context.Context, p *poll) error {
-			values, err := c.ReadValues(ctx, listNodes(p.items))
-			if metadataErr := c.runMetadataRead(ctx, &p.metadataRead, false); metadataErr != nil {
-				return metadataErr
-			}
-			p.values = values
+		func(ctx context.Context, p *poll) (err error) {
+			p.values, err = c.ReadValues(ctx, listNodes(p.items))
 			return err
 		})
 }
@@ -103,13 +98,12 @@ func (c *Client) startValuePoll(ctx context.Context) {
 func (c *Client) finishValuePoll(message *Message) error {
 	p := c.valuePoll
 	stopPoll(&c.valuePoll)
-	c.applyMetadataRead(&p.metadataRead)
 	for index, value := range p.values {
 		if item := p.items[index]; c.session.Items[item.Handle] == item && (item.IsPolled() || item.needsRead) &&
 			item.metadata == p.previous[index] {
 			value.Status &^= metadataBits
 			message.addChange(item, value, !item.IsPolled())
-			message.Changes[len(message.Changes)-1].isRead, item.hasDelivered = true, true
+			item.hasDelivered = true
 		}
 	}
 	if p.err != nil && !hasCode(p.err, ua.StatusBadTimeout) { // The next poll may be faster.

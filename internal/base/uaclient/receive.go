@@ -39,8 +39,6 @@ type Change struct {
 	ordinal     uint64
 	// hash becomes Item.LastHash.
 	hash uint64
-	// isRead means that a poll has read Value, and then its metadata.
-	isRead bool
 	// followsLoss means that a message before it was lost, and endsBadStatus that the previous value was not good.
 	followsLoss, endsBadStatus bool
 }
@@ -49,6 +47,8 @@ type Change struct {
 type Message struct {
 	// SentAt and ArrivedAt enclose the exchange, on the clock of Options.Now.
 	SentAt, ArrivedAt time.Time
+	// QueueDelay is the time from the end of its round until Receive has returned it.
+	QueueDelay time.Duration
 	// SendTime is the server's timestamp of the response, and PublishTime that of the message. Either can be zero.
 	SendTime, PublishTime time.Time
 	Changes               []Change
@@ -358,7 +358,8 @@ func (m *Message) addChange(item *Item, value *ua.DataValue, isRead bool) {
 	isRepeat := isRead || isSame && item.queuedCount == 0
 	m.Changes = append(m.Changes, Change{
 		Item: item, Value: value, IsRepeat: isRepeat, Unit: item.metadata.Unit, types: item.metadata.types,
-		followsLoss: item.hasLoss, endsBadStatus: IsGood(value.Status) && !item.isGood, hash: hash,
+		unitProperty: item.metadata.property, followsLoss: item.hasLoss,
+		endsBadStatus: IsGood(value.Status) && !item.isGood, hash: hash,
 	})
 	item.receivedHash, item.needsRead, item.hasLoss, item.isGood = hash, false, false, IsGood(value.Status)
 }

@@ -55,15 +55,17 @@ func (c *Client) releaseMessages(isLast bool) (messages []*Message) {
 		if d.message != origin {
 			part := *d.message
 			part.Changes, part.IsComplete, part.IsDeferred = nil, false, true
+			part.QueueDelay = time.Since(d.round.queuedAt)
 			origin, messages = d.message, append(messages, &part)
 		}
 		messages[len(messages)-1].Changes = append(messages[len(messages)-1].Changes, *d.Change)
 		return true
 	})
 	for ; len(c.rounds) > 0 && (isLast || !c.isWaiting(c.rounds[0])); c.rounds = c.rounds[1:] {
+		queueDelay := time.Since(c.rounds[0].queuedAt)
 		for _, message := range c.rounds[0].messages {
 			part := *message
-			part.Changes = make([]Change, 0, len(message.Changes))
+			part.Changes, part.QueueDelay = make([]Change, 0, len(message.Changes)), queueDelay
 			for index := range message.Changes {
 				if change := &message.Changes[index]; change.isUnchecked || isBlocked[change.Item] {
 					isBlocked[change.Item] = true

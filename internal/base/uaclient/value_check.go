@@ -68,7 +68,7 @@ type valueCheck struct {
 }
 
 func (change *Change) needsCheck() bool {
-	return !change.isRead && GetValue(change.Value) != nil && (change.hasCheckedUnit() || change.hasStructure())
+	return GetValue(change.Value) != nil && (change.hasCheckedUnit() || change.hasStructure())
 }
 
 func (change *Change) hasCheckedUnit() bool {

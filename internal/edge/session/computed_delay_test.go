@@ -160,3 +160,17 @@ func TestHighResultOfOneHertzAwaitsNoSlowerInput(t *testing.T) {
 		}
 	}
 }
+
+// The source's change of b at 600 ms was all that it had withheld.
+func TestWaitForAWithheldInputEndsSoonAfterItsSample(t *testing.T) {
+	h := newComputingHarness(t, "a - b")
+	channels := slices.Clone(h.sender.spool.Schema().Channels)
+	channels[1].Interval = time.Minute
+	h.start(channels)
+	h.check(h.writeScan(inputSample{timeMs: 100, value: 9}, inputSample{timeMs: 100, channel: 1, value: 2}))
+	h.sender.SetWithheld(h.now, 1, true)
+	h.check(h.writeScan(inputSample{timeMs: 400, value: 9}, inputSample{timeMs: 1000, value: 9}))
+	h.sender.SetWithheld(h.now, 1, false)
+	h.check(h.writeScan(inputSample{timeMs: 600, channel: 1, value: 5}))
+	expect.Equal(t, "c0", h.listComputed(0), []string{"100 good 7", "400 good 7", "600 good 4", "1000 held 4"})
+}

@@ -29,7 +29,7 @@ func (s *opcuaSubscription) appendNotifications(
 			s.state.writer.warn(index, "cannot read a member", err, "channel", s.state.writer.channels[index].Name)
 		}
 		if tag.member != "" {
-			s.variables[change.Item] = change
+			s.variables[change.Item], s.state.items[index].isMember = change, true
 		}
 		if tag.member != "" && previous.Value != nil && s.state.writer.getMode(index) != schema.ModeCyclic &&
 			previous.Unit == change.Unit && previous.Value.Status == change.Value.Status &&

@@ -183,7 +183,7 @@ func TestUnitThatTimesOutAtTheStartMakesOnlyItsOwnValuesFaults(t *testing.T) {
 func TestCheckThatAccompaniesAPublishRequestPassesNoValueOfAnotherUnit(t *testing.T) {
 	options, runCommand := startFaultyOPCUAServer(t, `{"name": "a", "value": 1, "unit": "kilowatt"}`)
 	relay := peertest.StartRelay(t, strings.TrimPrefix(options.Settings.URL, "opc.tcp://"))
-	relay.Delay.Store(int64(100 * time.Millisecond))
+	relay.Delay.Store(int64(200 * time.Millisecond))
 	options.Settings.URL = "opc.tcp://" + relay.Address
 	r, _ := startSource(t, options, ",unit\na,1,1,low,kW")
 	r.waitForValue(t, "a", "1")
@@ -193,5 +193,19 @@ func TestCheckThatAccompaniesAPublishRequestPassesNoValueOfAnotherUnit(t *testin
 		runCommand(fmt.Sprintf(`{"name": "a", "value": %d, "unit": "kilowatt"}`, number))
 		r.waitForValue(t, "a", fmt.Sprint(number))
 	}
+	expect.Equal(t, "whether a value in W is good", r.hasSample("a", "1000"), false)
+}
+
+func TestUnitThatTimesOutStopsNoOtherPolledTag(t *testing.T) {
+	options, server := StartLimitedOPCUAServer(t, `{"hasNoSubscriptions": true}`)
+	fmt.Fprintln(server.Input,
+		`[{"name": "a", "value": 1, "unit": "kilowatt"}, {"name": "b", "value": 1, "unit": "kilowatt"}]`)
+	r, _ := startSource(t, options, ",unit\na,1,1,low,kW\nb,1,1,low,kW")
+	r.waitForValue(t, "a", "1")
+	r.waitForValue(t, "b", "1")
+	fmt.Fprintln(server.Input, `[{"name": "a", "value": 1000, "unit": "watt", "unitReadDelayMs": 600000},`,
+		`{"name": "b", "value": 2}]`)
+	r.waitForValue(t, "b", "2")
+	r.waitForValue(t, "a", "sensor_fault")
 	expect.Equal(t, "whether a value in W is good", r.hasSample("a", "1000"), false)
 }

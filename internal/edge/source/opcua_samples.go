@@ -33,6 +33,8 @@ type monitoredItem struct {
 	node  *ua.NodeID
 	// grantedInterval is the channel interval that the server's sampling and publishing intervals need, or 0.
 	grantedInterval time.Duration
+	// isMember means that the channel has a part of its node's value.
+	isMember bool
 	// latest is the last notification, or nil before the first.
 	latest *ua.DataValue
 	// lastGood is the last notification with a Good status, or nil.
@@ -182,6 +184,7 @@ func (s *subscriptionState) handlePublish(
 		s.addNotification(int(notification.ClientHandle), notification.Value, newest[notification.ClientHandle], times)
 	}
 	s.settleBackwardValues()
+	s.scans.receivedMs = max(s.scans.receivedMs, s.writer.sink.Now().Add(-message.QueueDelay).UnixMilli())
 	s.scans.isRoundIncomplete = !message.IsComplete
 	s.scans.addChanges(s.changes)
 	if s.changes = s.changes[:0]; message.IsComplete {
@@ -209,6 +212,7 @@ func (s *subscriptionState) addNotification(channelIndex int, value, newest *ua.
 		item.pollCount = 0
 	}
 	c := change{Sample: record.Sample{Channel: channelIndex}, isNew: times.isNew}
+	c.isFirstOfMember = item.isMember && previous == nil
 	c.Reading = convertDataValue(value, channel, &s.writer.tags.numbers[channelIndex])
 	if value.Status&subCodeMask == unitMismatchStatus {
 		c.Problem = cmp.Or(item.lastUnitErr, c.Problem)

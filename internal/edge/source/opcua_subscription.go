@@ -190,6 +190,7 @@ func (s *opcuaSubscription) monitorItems(ctx context.Context, writer *rowWriter)
 	for _, item := range items {
 		item.IgnoresUnit = !slices.ContainsFunc(channelsByNode[item.Node.String()],
 			func(index int) bool { return writer.channels[index].NeedsUnitCheck() })
+		item.HasHighPriority = writer.channels[channelsByNode[item.Node.String()][0]].Priority == schema.High
 		for _, index := range channelsByNode[item.Node.String()] {
 			if item.Refusal != ua.StatusGood {
 				refusals[index] = fmt.Errorf("monitor %v: %w", item.Node, item.Refusal)

@@ -37,9 +37,31 @@ func (w *scanWriter) compareWithEarlierSessions(c *change, converted *assembler.
 	default:
 		converted.IsWritten = w.isWritten(c.Channel, c.Time.Ms, w.scanInterval/2, converted.Quality, converted.Value)
 	}
-	if !converted.IsWritten && !state.hasNewChange && converted.Quality == schema.Good {
+	if converted.IsWritten || state.hasNewChange || converted.Quality != schema.Good {
+		return
+	}
+	if c.isFirstOfMember && !c.isNew && !isPeerTime && w.hasEarlierNumber(converted) {
+		// An earlier session has held the number, and may have seen the member change since.
+		tolerance := max(resolution, w.scanInterval/2)
+		converted.IsWritten = w.isWritten(c.Channel, c.Time.Ms, tolerance, schema.Held, converted.Value)
+		c.isBeforeSession = false
+	} else {
 		w.markFirstNewChange(c, converted)
 	}
+}
+
+// hasEarlierNumber reports whether an earlier session has the number of c among the samples next to c.
+func (w *scanWriter) hasEarlierNumber(c *assembler.Change) bool {
+	tolerance := max(w.channels[c.Channel].Interval, w.scanInterval) + assembler.MaxMargin
+	serverMs, presentMs := w.convertToServerTime(c.TimeMs)
+	for _, offsetMs := range w.rowOffsets.listOffsets(serverMs, presentMs, w.getOffsetToleranceMs()) {
+		for _, quality := range [...]schema.Quality{schema.Held, schema.Good} {
+			if len(w.sink.ListEarlierTimes(c.Channel, serverMs+offsetMs, tolerance, quality, c.Value)) > 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (w *scanWriter) getResolution(channel int) time.Duration {

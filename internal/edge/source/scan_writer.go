@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,6 +27,8 @@ type change struct {
 	isDeferred bool
 	// isNew means that an OPC UA server has not sent it before.
 	isNew bool
+	// isFirstOfMember means that its timestamp can be that of another member's change.
+	isFirstOfMember bool
 	// isMovedMatch means that matchMovedSample has taken it for a repeat.
 	isMovedMatch bool
 	// These are the fields of assembler.Change.
@@ -52,6 +55,8 @@ type scanWriter struct {
 	rowOffsets  rowOffsets
 	// isRoundIncomplete means that the server has further messages with the changes up to now.
 	isRoundIncomplete bool
+	// receivedMs is when the client had the latest message of an OPC UA server, before any wait for a check, or 0.
+	receivedMs int64
 }
 
 // newScanWriter takes the ConfirmInterval of measured.
@@ -81,6 +86,9 @@ func (w *scanWriter) applyChannels() {
 		w.measured.SetInterval(index, channel.Interval)
 	}
 }
+
+// getArrivalMs is the assemblers' clock. They judge the source by the spacing of arrivals, which a check distorts.
+func (w *scanWriter) getArrivalMs() int64 { return cmp.Or(w.receivedMs, w.sink.Now().UnixMilli()) }
 
 func (w *scanWriter) addRecords(records []record.Record) {
 	var changes []change
@@ -113,7 +121,7 @@ func (w *scanWriter) addBatch(changes []change) {
 		}
 		w.applyChannels()
 	}
-	nowMs, batch := w.sink.Now().UnixMilli(), make([]assembler.Change, len(changes))
+	nowMs, batch := w.getArrivalMs(), make([]assembler.Change, len(changes))
 	for index, c := range changes {
 		batch[index] = assembler.Change{
 			Channel: c.Channel, TimeMs: c.Time.Ms, UncertaintyMs: c.uncertaintyMs, IsHeld: c.isHeld,
@@ -198,7 +206,7 @@ func (w *scanWriter) recordRowOffset(scan *assembler.Scan) {
 
 // writeScans writes the scans that are complete.
 func (w *scanWriter) writeScans() error {
-	w.writeScansAt(w.sink.Now().UnixMilli())
+	w.writeScansAt(w.getArrivalMs())
 	return w.sinkError
 }
 

@@ -10,6 +10,7 @@
 **Fix:** The source names such channels. A result that needs one waits, and has no data once that input is stale. The first version still failed in one run of two, with 10 replies. So the
 assembler now holds no value of such a channel either, and the wait begins with the check and not with its deferral.
 
-**Test:** `TestResultWaitsForAWithheldInputOrHasNoData`.
+**Test:** `TestResultWaitsForAWithheldInputOrHasNoData`, `TestDeferredChangeEndsTheHeldSamplesOfItsTag`, `TestItemWaitsFromTheArrivalOfItsChangeUntilItsRelease`,
+`TestWaitForAWithheldInputEndsSoonAfterItsSample`.
 
 **Cost:** Such a result is later by the Read and up to a second.
