@@ -92,4 +92,5 @@ did not shrink, because disputes and the recovery after a crash take what the gu
 Half the remaining time [left the link too little](../bugs/sources/sources-high-result-stale-beside-slow-input.md) at 1 Hz, so those waits
 now also end 1 s before the previous result is stale.
 
-**Limit.** Samples with different timestamps that count as one scan are taken as settled up to the scan's end.
+**Limit.** Samples with different timestamps that count as one scan are taken as settled up to the scan's end, if they are
+[written together, within 25 ms, or in lockstep](../bugs/sources/clients-computed-result-ignores-sample-of-its-own-time.md).

@@ -59,7 +59,7 @@ func TestFirstLongDelayOfAnIrregularInputGivesNoWrongResult(t *testing.T) {
 
 func TestResultWaitsForAWithheldInputOrHasNoData(t *testing.T) {
 	for delay, expected := range map[time.Duration]string{
-		1500 * time.Millisecond: "700 good 4", time.Minute: "700 no_data",
+		1500 * time.Millisecond: "700 held 4", time.Minute: "700 no_data",
 	} {
 		h := newComputingHarness(t, "a - b")
 		h.check(h.writeScan(inputSample{timeMs: 100, value: 9}, inputSample{timeMs: 100, channel: 1, value: 2}))

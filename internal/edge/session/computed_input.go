@@ -1,6 +1,7 @@
 package session
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 	"sort"
@@ -34,6 +35,8 @@ type queuedSample struct {
 	// scanMs is TimeMs, or for a result the time of its newest input. spacingMs is the time since the previous sample,
 	// and delayMs the age at arrivedAt.
 	scanMs, spacingMs, delayMs int64
+	// minSpacingMs is that of its input, or math.MaxInt64.
+	minSpacingMs int64
 	// writeNumber is equal for the samples that the writer has given as one scan.
 	writeNumber uint64
 	arrivedAt   time.Duration
@@ -110,6 +113,8 @@ type computedInput struct {
 	sampleQueue
 	// intervalMs is the channel's Interval, and spacingMs that of its newest sample.
 	intervalMs, spacingMs int64
+	// minSpacingMs is the least recent spacing, or 0. For an input that reports changes, it tends to the source's scan.
+	minSpacingMs int64
 	// timeout limits the wait for an input that is in lockstep or late. It counts as late until lateUntil, and as
 	// arriving behind later samples of other inputs until disorderedUntil.
 	timeout, lateUntil, disorderedUntil time.Duration
@@ -132,6 +137,14 @@ type computedInput struct {
 func (i *computedInput) isSettledAt(scan *inputScan) bool {
 	return len(i.pending) > 0 || i.current.Quality != schema.Absent && i.current.TimeMs >= scan.timeMs ||
 		i.isOrderedWith(scan)
+}
+
+// mayRepeatWithin reports whether a member of scan can still deliver a second sample up to the end of it. Inputs that
+// were together in each of the last 8 scans are taken to have one per scan.
+func (i *computedInput) mayRepeatWithin(scan *inputScan) bool {
+	sample := &i.pending[0]
+	return len(i.pending) == 1 && scan.timeMs-sample.TimeMs > maxJitterMs && sample.writeNumber != scan.writeNumber &&
+		sample.source > orderedTime && i.presence&scan.presence != math.MaxUint8
 }
 
 // isOrderedWith reports whether the input has the same writer as scan, which gives its rows in order of time.

@@ -37,3 +37,16 @@ func TestResultIgnoresASlowInputThatHasChangedUnseen(t *testing.T) {
 		expect.Failure(t, result == "900 held 5", "the result %q has the former value of b", result)
 	})
 }
+
+// Until the last sample, these are also two scans with a timestamp per tag.
+func TestFirstChangesOfAFastScanAreNotMixed(t *testing.T) {
+	h := newComputingHarness(t, "a - b")
+	for _, sample := range []inputSample{
+		{timeMs: 100}, {timeMs: 100, channel: 1}, {timeMs: 980, value: 1},
+		{timeMs: 1000, channel: 1, value: 7}, {timeMs: 1000, value: 7},
+	} {
+		h.check(h.writeScan(sample))
+	}
+	results := h.listComputed(0)
+	expect.Failure(t, slices.Contains(results, "1000 good -6"), "the results are %v", results)
+}

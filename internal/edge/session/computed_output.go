@@ -18,8 +18,12 @@ const (
 	transitTime = time.Second
 	// maxScanSpreadMs limits the difference between two timestamps of one scan, unless one write has both.
 	maxScanSpreadMs = 250
+	// maxJitterMs is the difference up to which two such timestamps are taken not to be those of two scans.
+	maxJitterMs = 25
 	// maxSpacingRatio is the multiple of the last spacing beyond which a source has skipped more than one scan.
 	maxSpacingRatio = 2.5
+	// spacingRelaxationCount is about the number of samples after which a short spacing no longer counts.
+	spacingRelaxationCount = 64
 )
 
 // computedOutput forms the scans of one computed channel from its inputs' timestamps, in whatever order the inputs
@@ -66,6 +70,9 @@ type inputScan struct {
 	// first is its earliest sample, and timeMs the time of its newest.
 	first  queuedSample
 	timeMs int64
+	// writeNumber is that of its newest sample, and presence that of this sample's input, unless that is first.
+	writeNumber uint64
+	presence    uint8
 	// nextMs is the earliest pending sample after it, or math.MaxInt64.
 	nextMs int64
 }
@@ -76,7 +83,13 @@ func (o *computedOutput) addSample(position int, sample queuedSample) {
 	if errorMs := sample.spacingMs - input.spacingMs; sample.spacingMs > 0 {
 		sample.isRegular = input.spacingMs == 0 || 3*max(errorMs, -errorMs) <= input.spacingMs
 		input.spacingMs = sample.spacingMs
+		relaxedMs := input.minSpacingMs + input.minSpacingMs/spacingRelaxationCount + 1
+		if input.minSpacingMs == 0 {
+			relaxedMs = sample.spacingMs
+		}
+		input.minSpacingMs = min(sample.spacingMs, relaxedMs)
 	}
+	sample.minSpacingMs = cmp.Or(input.minSpacingMs, math.MaxInt64)
 	if sample.TimeMs > o.newestMs {
 		o.newestMs, o.newestAt, o.newestWriteNumber = sample.TimeMs, sample.arrivedAt, o.writeNumber
 	} else if sample.TimeMs == o.newestMs && o.writeNumber != o.newestWriteNumber && !sample.isRestored {
@@ -142,11 +155,15 @@ func (o *computedOutput) takeSample(input *computedInput) {
 // findScan marks the members of the next scan. It needs a late or a pending sample.
 func (o *computedOutput) findScan() inputScan {
 	var earliest *computedInput
+	repeatMs := int64(math.MaxInt64) // A scan ends before any input's second sample.
 	for position := range o.inputs {
 		input := &o.inputs[position]
 		if input.isMember = false; len(input.pending) > 0 &&
 			(earliest == nil || input.pending[0].TimeMs < earliest.pending[0].TimeMs) {
 			earliest = input
+		}
+		if len(input.pending) > 1 {
+			repeatMs = min(repeatMs, input.pending[1].TimeMs)
 		}
 	}
 	scan := inputScan{nextMs: math.MaxInt64}
@@ -155,9 +172,12 @@ func (o *computedOutput) findScan() inputScan {
 		scan.first.TimeMs = scan.timeMs - o.scanSpreadMs
 	} else {
 		scan.first = earliest.pending[0]
+		scan.timeMs, scan.writeNumber = scan.first.TimeMs, scan.first.writeNumber
 		for position := range o.inputs {
-			if input := &o.inputs[position]; len(input.pending) > 0 && o.isInScan(input, &scan.first) {
-				scan.timeMs = max(scan.timeMs, input.pending[0].TimeMs)
+			if input := &o.inputs[position]; len(input.pending) > 0 && input.pending[0].TimeMs > scan.timeMs &&
+				input.pending[0].TimeMs < repeatMs && o.isInScan(input, &scan.first) {
+				scan.timeMs, scan.writeNumber = input.pending[0].TimeMs, input.pending[0].writeNumber
+				scan.presence = input.presence
 			}
 		}
 	}
@@ -179,6 +199,7 @@ func (o *computedOutput) isInScan(input *computedInput, first *queuedSample) boo
 	next := &input.pending[0]
 	distanceMs := next.TimeMs - first.TimeMs
 	return distanceMs == 0 || next.writeNumber == first.writeNumber || distanceMs < maxScanSpreadMs &&
+		2*distanceMs < min(next.minSpacingMs, first.minSpacingMs) &&
 		(input.wasInBothScans() && distanceMs < o.scanSpacingMs/2 ||
 			next.isRegular && first.isRegular && distanceMs < min(next.spacingMs, first.spacingMs)/2)
 }
@@ -312,6 +333,8 @@ func (o *computedOutput) limitSources(startMs int64, view sampleView) {
 // findMaxQuality returns the computedInput.maxQuality of input in scan, whose waits have ended.
 func (o *computedOutput) findMaxQuality(input *computedInput, scan *inputScan) schema.Quality {
 	switch isSettled := input.isSettledAt(scan); {
+	case input.isMember && input.mayRepeatWithin(scan):
+		return schema.Held
 	case input.isMember:
 		return schema.Good
 	case input.isMissing || input.current.TimeMs > scan.timeMs || input.precedesDowntime(scan),

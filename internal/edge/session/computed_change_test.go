@@ -1,0 +1,78 @@
+package session
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// deliverChanges replaces the inputs with the punctual changes of a controller with a scan of scanMs. It writes each
+// scan as one row, or tag by tag in any order.
+func (r *oracleRun) deliverChanges(random *rand.Rand, scanMs int64, isTagByTag bool) {
+	start, shares := r.now, [3]float64{random.Float64(), random.Float64(), random.Float64()}
+	r.inputs = [3][]deliveredSample{}
+	for scan := range int64(oracleScanCount) {
+		timeMs := scanMs * (scan + 1)
+		r.pollUntil(start + time.Duration(timeMs)*time.Millisecond)
+		qualities, values := make([]schema.Quality, 3), make([]schema.Value, 3)
+		for position, channel := range random.Perm(3) {
+			if scan == 0 || random.Float64() < shares[channel] {
+				qualities[channel], values[channel] = schema.Good, schema.Value(random.IntN(10))
+				r.inputs[channel] = append(r.inputs[channel],
+					deliveredSample{inputSample{timeMs, channel, values[channel], schema.Good}, timeMs})
+			}
+			if (isTagByTag || position == 2) && hasAnySample(qualities, []int{0, 1, 2}) {
+				r.check(r.sender.WriteAt(r.now, r.getWallMs(), epochMs+timeMs, qualities, values))
+				clear(qualities)
+			}
+		}
+	}
+	r.pollUntil(r.now + time.Minute)
+}
+
+// Only c0 and c2 count. The others read them, and so have their results of the previous scan until its end.
+func TestNoResultOfPunctualChangesContradictsTheOracle(t *testing.T) {
+	for seed := range uint64(400) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		r := newOracleRun(t, random, 0)
+		r.deliverChanges(random, []int64{50, 100, 200}[seed%3], seed%2 == 0)
+		for _, index := range []int{0, 2} {
+			for _, result := range r.readResults(index) {
+				if expected := r.evaluateAt(index, result.timeMs); result.quality.IsGood() &&
+					result.value.Float() != expected {
+					t.Errorf("seed %d: c%d at %d ms is %v %v, expected %v", seed, index, result.timeMs, result.quality,
+						result.value.Float(), expected)
+				}
+			}
+		}
+	}
+}
+
+// The samples of a at 900 ms and of b at 1000 ms look like one scan, until a has another at 1000 ms.
+func TestSecondSampleWithinAScanDisputesItsResult(t *testing.T) {
+	h := newComputingHarness(t, "a - b")
+	for _, sample := range []inputSample{
+		{timeMs: 100}, {timeMs: 100, channel: 1}, {timeMs: 900, value: 1},
+		{timeMs: 1000, channel: 1, value: 7}, {timeMs: 1000, value: 7},
+	} {
+		h.check(h.writeScan(sample))
+	}
+	expect.Equal(t, "c0", h.listComputed(0),
+		[]string{"100 good 0", "1000 held -6", "1001 dispute_mark from 1000", "1002 good 0"})
+}
+
+// b has had a spacing of 100 ms, so its sample is no part of the scan that a has begun 100 ms earlier.
+func TestChangesThatAreAKnownSpacingApartAreSeparateScans(t *testing.T) {
+	h := newComputingHarness(t, "a - b")
+	for _, sample := range []inputSample{
+		{timeMs: 100}, {timeMs: 100, channel: 1}, {timeMs: 200, channel: 1}, {timeMs: 600, channel: 1},
+		{timeMs: 900, value: 1}, {timeMs: 1000, channel: 1, value: 7}, {timeMs: 1000, value: 7},
+	} {
+		h.check(h.writeScan(sample))
+	}
+	results := h.listComputed(0)
+	expect.Equal(t, "the last results", results[len(results)-2:], []string{"900 good 1", "1000 good 0"})
+}
