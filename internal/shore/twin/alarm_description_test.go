@@ -64,6 +64,27 @@ func TestLateRaiseHasTheSeverityOfItsTime(t *testing.T) {
 	}
 }
 
+func TestLiveRaiseInTransitAtAnEditHasTheSeverityOfItsTime(t *testing.T) {
+	for _, condition := range []string{"speed > 15", "speed > 20"} {
+		for _, outlastsEdit := range []bool{false, true} {
+			o := newDescribedFixture(t, alarmrule.Critical, 0)
+			readingMs := o.nowMs
+			o.advance(500)
+			o.setRule(condition, alarmrule.Low, 0)
+			o.save(o.live.encodeNumber(readingMs, 25))
+			o.save(o.live.encodeNumber(readingMs+tickMs, 25))
+			if o.expectShownAlarm("unacknowledged critical speed > 20"); outlastsEdit {
+				o.nowMs += tickMs
+				o.runNumber(25, time.Second, o.live)
+				o.expectShownAlarm("unacknowledged low " + condition)
+			} else {
+				o.save(o.live.encodeNumber(readingMs+2*tickMs, 10))
+				o.expectDescriptions("raised critical speed > 20: ", "cleared critical speed > 20: ")
+			}
+		}
+	}
+}
+
 func TestExcursionThatOutlastsAnEditInAnOutageIsRaisedWithItsHigherSeverity(t *testing.T) {
 	o := newDescribedFixture(t, alarmrule.Critical, 0)
 	o.advance(3000)

@@ -61,13 +61,14 @@ func (e *Engine) newFormerRule(r *rule, untilMs int64) formerRule {
 	return former
 }
 
-// findOrigin returns that of the active decision d. Unless isLate, d has the last description of its revision.
+// findOrigin returns that of the active decision d. If an edit or a new point has made d at the live value, and not
+// isLate, d has the last description of its revision.
 func (e *evaluation) findOrigin(d *decision, isLate bool) raiseOrigin {
 	if !e.recorder.engine.HasVersion(episodesVersion) {
 		return raiseOrigin{}
 	}
 	timeMs := int64(math.MaxInt64)
-	if isLate {
+	if isLate || e.frameTimeMs != 0 && !d.isEdit {
 		timeMs = max(d.timeMs, d.writtenMs)
 	}
 	return raiseOrigin{d.key.revision, e.findDescription(d.key.revision, timeMs)}
@@ -145,7 +146,12 @@ func (e *evaluation) adoptDescription(fresh *Sample) {
 }
 
 // takePresentDescription follows a live reading at timeMs at which the present rule would raise the active alarm.
+// A reading that was in transit at the edit lowers no severity, because its own raise may not have notified yet.
 func (e *evaluation) takePresentDescription(timeMs int64) {
+	written := e.findDescription(e.findRevision(timeMs), max(timeMs, e.findFrameWrittenMs()))
+	if e.frameTimeMs != 0 && written.severity > e.rule.Severity {
+		return
+	}
 	for raise := range e.iterateRaises {
 		raise.former = description{}
 	}

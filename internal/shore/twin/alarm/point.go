@@ -73,7 +73,7 @@ type evaluation struct {
 	settled, coveredFrom *position.Position
 	// frameStart precedes the rows of the frame.
 	frameStart position.Position
-	// firstSender and otherCopyMs are those of the Device, and frameTimeMs is Frame.TimeMs.
+	// firstSender and otherCopyMs are those of the Device, and frameTimeMs is Frame.TimeMs, or 0.
 	firstSender              position.Position
 	otherCopyMs, frameTimeMs int64
 	// hasUnorderedSample means that the key of one of the frame's samples is a guess.
