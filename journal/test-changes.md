@@ -837,5 +837,5 @@ names do not compile that way, and were not checked.
 | Commit | Finding | Correction |
 | --- | --- | --- |
 | d5cd2dac | `TestFirstSampleOfAReplacedSpoolFollowsAnInterruption` passed without the fix. It lacked the capability, and its restart was a further replaced spool. | It now fails without the fix, and passes with it. |
-| bbf50424 | It changes when a request of `high` is delayed, and has no test. | None. |
+| bbf50424 | It changes when a request of `high` is delayed, and added no test. | `TestParityOfANarrowLinkLeavesNormalFresh` now fails without it. |
 | c84de0d8 | It holds no former value of an OPC UA tag that waits for a check, and has no test. | None. |

@@ -1,5 +1,12 @@
 # Alarms: what stays open, and what is no bug
 
+## Two edits in an outage
+
+One edit raises the live value, a second one clears it, and backfill continues that excursion under the first rule. It is raised again, marked as a possible repeat
+(`TestExcursionInTransitContinuesARaiseThatASecondEditHasCleared`, and seed 15003042 of the rule edits). Readings in transit are compared with the state before both edits, and so follow the clear.
+
+Moving that clear behind them passed both, and was not kept: 5 of 250 seeds of the rule edits then missed an excursion, and none did without it. A marked repeat is the lesser fault.
+
 ## The dashboard after a loss of quorum
 
 A page that is opened between the return of a quorum and the next gateway report, for 1 to 2 s, says "Link down"

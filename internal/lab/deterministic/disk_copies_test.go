@@ -57,4 +57,6 @@ func TestReturningDiskCopiesThatOnceFailed(t *testing.T) {
 	}
 	// A device runs on three copies of its disk, with damage and steps of its clocks.
 	runAlarmSeed(t, 14400030, drawDenseFaultsWithLimits)
+	// An older copy returns dropped rows of a channel whose alarm was removed with it.
+	runAlarmSeed(t, 15003005, drawDenseFaultsWithLimits)
 }

@@ -321,3 +321,21 @@ func TestEditsRaiseTakesNoValueFromADecimatedSampleBeforeTheDelaysEnd(t *testing
 	expect.Equal(t, "time of the raise", raise.TimeMs-startMs, 1500)
 	expect.Equal(t, "whether the raise has a value", raise.HasValue(), true)
 }
+
+func TestExcursionInTransitContinuesARaiseThatASecondEditHasCleared(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.runNumber(15, time.Second, o.live)
+	o.advance(1000)
+	o.setCondition("speed > 12")
+	o.advance(tickMs)
+	o.setCondition("speed > 30")
+	o.advance(3000)
+	o.reconnect()
+	o.runNumber(10, time.Second, o.live)
+	o.backfill(o.device, startMs+2100, startMs+2500, 15)
+	o.backfill(o.device, startMs+2500, startMs+3000, 25)
+	raises := o.listEventTimes("raised")
+	expect.Equal(t, "active", o.getAlarm("a", "overspeed").IsActive, false)
+	expect.Equal(t, "count of unmarked raises", len(raises)-len(o.listPossibleRepeats()), 1)
+	expect.Failure(t, len(raises) > 1, "one excursion is raised at %v", raises)
+}

@@ -165,6 +165,7 @@ func (e *evaluation) addFrame(frame *Frame, column int) {
 	}
 	if isSaved {
 		e.isLate = true
+		e.keepStateOfRemovedPoint(frame)
 		if !frame.UnexpectedRows.IsEmpty() {
 			e.addRowsOfClosedGap(frame, column)
 		} else if returned := e.findReturnedRows(frame); !returned.IsEmpty() {

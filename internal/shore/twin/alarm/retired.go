@@ -136,6 +136,18 @@ func (e *evaluation) repeatsSettledRows(frame *Frame) bool {
 		frame.UnexpectedRows.IsEmpty() && frame.ReturnedRows.IsEmpty() && e.recorder.engine.HasVersion(6)
 }
 
+// keepStateOfRemovedPoint precedes a frame of which e has no reading, although a checkpoint has passed its rows. An
+// older copy of the disk returns them, and the point that was removed with its channel has evaluated later ones. So
+// they raise late alarms, which can be repeats, and leave the state as it is.
+func (e *evaluation) keepStateOfRemovedPoint(frame *Frame) {
+	first, end := &e.timeline.spans[0], frame.Positions.End
+	if e.isRetired() && frame.Positions.IsBackfill && frame.PendingRows.IsEmpty() && end.IsBefore(first.End) &&
+		first.last.end.IsBefore(end) && e.recorder.engine.HasVersion(episodesVersion) {
+		e.timeline.repeatState(first.End)
+		e.hasUnorderedSample = true
+	}
+}
+
 func compareRuleNames(a, b *point) int { return strings.Compare(a.rule.Name, b.rule.Name) }
 
 // replacePresentPoint removes any point that the rule of retired has on its channel's name, in another unit. Operators
