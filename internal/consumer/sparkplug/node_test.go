@@ -23,6 +23,8 @@ type fixture struct {
 	*testHost
 	cluster   *apitest.Cluster
 	publisher sitePublisher
+	// updateMutex delays the subscription's updates while a test holds it.
+	updateMutex sync.Mutex
 }
 
 // listSlowChannels returns channels that stay fresh until a test advances cluster time.
@@ -56,6 +58,8 @@ func startPublisherFixture(
 	t.Cleanup(running.Wait)
 	running.Go(func() {
 		_ = subscription.Run(t.Context(), func(update *client.Update) error {
+			f.updateMutex.Lock()
+			defer f.updateMutex.Unlock()
 			f.publisher.updateNode(func() { node.applyUpdate(update) })
 			return nil
 		})

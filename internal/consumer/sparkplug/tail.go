@@ -162,8 +162,31 @@ func (b *backfiller) findTail(ctx context.Context, d *device, isPlanned bool) er
 			return err
 		}
 	}
+	if isPlanned && len(lastMsByChannel) > 0 {
+		if err := b.removeLiveTails(ctx, d, lastMsByChannel); err != nil {
+			return err
+		}
+	}
 	b.addTails(d, lastMsByChannel)
 	b.waitForRate(ctx, readCount, 0)
+	return nil
+}
+
+// removeLiveTails deletes the subscribed channels from lastMsByChannel whose live value is no older. History can be
+// ahead of the subscription, which will still deliver that value and state what it has skipped.
+func (b *backfiller) removeLiveTails(ctx context.Context, d *device, lastMsByChannel map[string]int64) error {
+	values, err := b.client.GetValues(ctx, pattern.JoinStream(d.source.Site, d.source.Name, "*"))
+	if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+		return err
+	}
+	liveMsByStream := map[string]int64{}
+	for index := range values {
+		liveMsByStream[values[index].Stream] = getTimestampMs(values[index].AsOf)
+	}
+	maps.DeleteFunc(lastMsByChannel, func(name string, lastMs int64) bool {
+		_, isListed := d.channelByName[name]
+		return isListed && liveMsByStream[pattern.JoinStream(d.source.Site, d.source.Name, name)] >= lastMs
+	})
 	return nil
 }
 

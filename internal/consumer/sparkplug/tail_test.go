@@ -142,3 +142,21 @@ func TestRestartBackfillsADeviceThatHasLeftThePlan(t *testing.T) {
 	restarted.startBackfiller(t)
 	restarted.waitForLateCode("Former/code/int")
 }
+
+func TestHistoryAheadOfTheSubscriptionIsNoTail(t *testing.T) {
+	f := startFixture(t, false)
+	device := f.cluster.AddDevice(apitest.Site, "wtg1", codeChannel)
+	originMs := f.cluster.NowMs()
+	f.cluster.Advance(time.Second)
+	commitCodes(f.cluster, device, originMs, 0, 0)
+	f.waitForTag("wtg1/code", "0 ±0 192")
+	f.publisher.updateNode(func() { f.publisher.node.devices[0].state = oversized })
+	b := newBackfiller(&f.publisher, f.cluster.NewClient(apitest.ReadToken), DefaultBackfillRate)
+
+	f.updateMutex.Lock()
+	defer f.updateMutex.Unlock()
+	commitCodes(f.cluster, device, originMs, 1, 9)
+	d := f.publisher.node.devices[0]
+	expect.NoError(t, b.findTail(t.Context(), d, true))
+	f.publisher.updateNode(func() { expect.Equal(t, "seenMs", d.metrics[0].seenMs, originMs) })
+}
