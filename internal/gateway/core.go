@@ -275,7 +275,7 @@ func (c *Core) HandleDatagram(now time.Duration, index int, datagram []byte) err
 func (c *Core) Tick(now time.Duration) {
 	c.tickMeter.recordTick(now)
 	c.measureClusterTime(now)
-	c.sender.SetDeviceCount(len(c.devices))
+	c.sender.SetDeviceCount(now, len(c.devices))
 	if isUp := c.sender.IsUp(now); isUp != c.isLinkUp {
 		c.isLinkUp = isUp
 		c.options.Logger.Info("link state changed", "up", isUp)

@@ -64,7 +64,7 @@ func newFixture(t *testing.T, conditions linkemu.Conditions, seed uint64) *fixtu
 	f.sender = send.NewSender(send.SenderOptions{
 		RateKbps: int(conditions.RateKbps), LagLimits: schema.DefaultLagLimits(),
 	})
-	f.sender.SetDeviceCount(1)
+	f.sender.SetDeviceCount(f.now, 1)
 	f.shore = linksim.NewShore(conditions, seed, f.deliver)
 	f.shore.VerifyFrames = f.verifyFrames
 	f.shore.AddGateway(f)

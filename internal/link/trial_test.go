@@ -98,7 +98,7 @@ func (r *trialRun) step(t testing.TB, demand float64) {
 	if err := r.shore.Step(r.now); err != nil {
 		t.Fatal(err)
 	}
-	r.sender.SetDeviceCount(1)
+	r.sender.SetDeviceCount(r.now, 1)
 	available := r.sender.GetPayloadRate()
 	rate := min(demand, 0.97*available)
 	interval := min(max(2*time.Second-r.sender.GetRepairTime(), 300*time.Millisecond), 800*time.Millisecond)

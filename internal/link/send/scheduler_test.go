@@ -12,7 +12,7 @@ func newConnectedSender(rateKbps int) *Sender {
 	for index := range 3 {
 		s.SetPathConnected(index, true)
 	}
-	s.SetDeviceCount(1)
+	s.SetDeviceCount(0, 1)
 	return s
 }
 

@@ -1,5 +1,7 @@
 package send
 
+import "time"
+
 const (
 	// sessionRate is the bytes per second that a gateway needs however few its devices are, for
 	// keepalives to three replicas, reports and the headers of packets that are far from full.
@@ -9,7 +11,7 @@ const (
 )
 
 // SetDeviceCount sets the weight of this gateway's share of the link. Call it before each Poll.
-func (s *Sender) SetDeviceCount(count int) {
+func (s *Sender) SetDeviceCount(now time.Duration, count int) {
 	s.deviceCount = uint64(count)
 	otherCount := s.otherDeviceCount
 	if otherCount > 0 {
@@ -17,6 +19,8 @@ func (s *Sender) SetDeviceCount(count int) {
 		otherCount -= min(uint64(max(count-s.session.countBoundDevices(), 0)), otherCount)
 	}
 	deviceShare := float64(count) / float64(max(s.deviceCount+otherCount, 1))
+	// The devices can have moved since the last call, because of a trial that has passed meanwhile.
+	s.active.compareTrial(now)
 	for _, u := range s.links {
 		u.estimator.SetShare(u.getShare(deviceShare))
 		u.adoptedRate = 0
@@ -25,11 +29,8 @@ func (s *Sender) SetDeviceCount(count int) {
 	if u := s.active; deviceShare < maxStandbyShare && s.otherCapacityKbps > 0 {
 		// The report is rounded, which must not make the configured rate look like a fade.
 		u.adoptedRate = float64(s.otherCapacityKbps+1) * bytesPerKilobit / u.getShare(1-deviceShare)
-		if s.IsFaster() {
-			u.estimator.AdoptCapacity(u.trial.rate)
-		} else {
-			u.estimator.AdoptCapacity(u.adoptedRate)
-		}
+		u.estimator.AdoptCapacity(u.adoptedRate)
+		u.compareTrial(now)
 		s.isStandby = true
 	}
 }

@@ -88,12 +88,19 @@ func (s *Sender) HasPassedTrial(now time.Duration) bool {
 // would mislead this gateway's estimate too.
 func (s *Sender) IsFaster() bool { return s.active.trial.isFaster }
 
+// compareTrial sets trial.isFaster, and has the estimator adopt the rate of a faster trial.
+func (u *uplink) compareTrial(now time.Duration) {
+	t := &u.trial
+	t.isFaster = u.adoptedRate > 0 && t.rate >= fasterRatio*u.adoptedRate && u.sender.HasPassedTrial(now) &&
+		now >= t.fadeExpiry && !u.sender.IsDisturbed(now) && u.disturbances.getRoundCount() <= minRoundCount+1
+	if t.isFaster {
+		u.estimator.AdoptCapacity(t.rate)
+	}
+}
+
 // sendTrial bypasses the pacer, since a standby's share would spread the burst over seconds.
 func (u *uplink) sendTrial(now time.Duration, transmit Transmit) {
 	t := &u.trial
-	t.isFaster = u.sender.HasPassedTrial(now) && now >= t.fadeExpiry && !u.sender.IsDisturbed(now) &&
-		u.adoptedRate > 0 &&
-		t.rate >= fasterRatio*u.adoptedRate && u.disturbances.getRoundCount() <= minRoundCount+1
 	// Trials precede the end of a disturbance, so that they renew it if its cause lasts.
 	isDue := t.isRequested && now >= t.nextTime && u.primary.isHealthy(now) &&
 		!u.sender.IsDisturbed(now+disturbanceMemory/2)
