@@ -41,21 +41,6 @@ func runLargeDecimatedLane(t *testing.T, conditions linkemu.Conditions, seed uin
 	expect.Equal(t, "decimations of High in a minute of constant demand", startCount, 0)
 }
 
-// The device writes 300 kB at once, which the link carries in 46 s. A request precedes the report of them.
-func TestImportOfOneDeviceKeepsTheOthersFresh(t *testing.T) {
-	t.Parallel()
-	s := newTestSite(t, linkemu.Conditions{RateKbps: 64, DelayMs: 300}, 1, 10)
-	importer := s.devices[0]
-	importer.lanes[schema.Low].addedSize = 300_000
-	importer.writeRow(s.now, s.sampleBits)
-	importer.lanes[schema.Low].addedSize = 0
-	importer.sendFrame(s.now, int(schema.Low))
-	s.run(25 * time.Second)
-	s.expectLag(schema.High, 1, 2*time.Second)
-	lag := s.now - s.devices[1].lanes[schema.Normal].shoreTime
-	expect.Failure(t, lag > 10*time.Second, "another device's normal lags by %v, expected at most 10s", lag)
-}
-
 // A frame can hold an alarm's only crossing, and backfill does not run in an overload.
 func TestLargeFrameIsDeliveredWithoutANewSegment(t *testing.T) {
 	t.Parallel()
@@ -63,11 +48,7 @@ func TestLargeFrameIsDeliveredWithoutANewSegment(t *testing.T) {
 	s.cores[0].devices[0].HandleDirective(new(protocol.Directive).Append(nil))
 	isDelivered := false
 	s.onDelivery = func(message protocol.Message) { isDelivered = isDelivered || len(message.Payload) > 40_000 }
-	stalled := s.devices[0]
-	stalled.lanes[schema.High].addedSize = 50_000
-	stalled.writeRow(s.now, s.sampleBits)
-	stalled.lanes[schema.High].addedSize = 0
-	stalled.sendFrame(s.now, int(schema.High))
+	s.importRows(schema.High, 50_000)
 	s.run(20 * time.Second)
 	expect.Equal(t, "is delivered", isDelivered, true)
 }

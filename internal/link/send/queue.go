@@ -92,7 +92,11 @@ func (q *classQueue) addFlow(handler FlowHandler, announcedSerials [link.FeedCou
 }
 
 func (q *classQueue) pushMessage(message queuedMessage) {
-	q.messages = append(q.messages, message)
+	index := len(q.messages)
+	if !message.flow.isDeferred {
+		index = q.findFirstDeferred()
+	}
+	q.messages = slices.Insert(q.messages, index, message)
 	q.queuedBytes += message.getSize()
 }
 

@@ -1,0 +1,87 @@
+package gateway
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/lab/linkemu"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// newImportSite returns ten devices on a link that carries about 6.5 kB of frames per second.
+func newImportSite(t *testing.T) *testSite {
+	return newTestSite(t, linkemu.Conditions{RateKbps: 64, DelayMs: 300}, 1, 10)
+}
+
+// importRows has the first device send a frame of size bytes, which no report precedes.
+func (s *testSite) importRows(priority schema.Priority, size float64) {
+	importer := s.devices[0]
+	importer.lanes[priority].addedSize = size
+	importer.writeRow(s.now, s.sampleBits)
+	importer.lanes[priority].addedSize = 0
+	importer.sendFrame(s.now, int(priority))
+}
+
+// measureOtherLags runs for duration, and returns the greatest lags of all devices but the first.
+func (s *testSite) measureOtherLags(duration time.Duration) (lags [schema.PriorityCount]time.Duration) {
+	for range duration / testRowPeriod {
+		s.run(testRowPeriod)
+		for _, d := range s.devices[1:] {
+			for priority := range lags {
+				lags[priority] = max(lags[priority], s.now-d.lanes[priority].shoreTime)
+			}
+		}
+	}
+	return lags
+}
+
+func TestImportOfOneDeviceKeepsTheOthersFresh(t *testing.T) {
+	for _, priority := range []schema.Priority{schema.Normal, schema.Low} {
+		for _, size := range []float64{70_000, 150_000, 300_000} {
+			t.Run(fmt.Sprint(priority, "/", size), func(t *testing.T) {
+				t.Parallel()
+				s := newImportSite(t)
+				s.importRows(priority, size)
+				for other, lag := range s.measureOtherLags(2 * time.Minute) {
+					if limit := schema.DefaultLagLimits()[other]; lag > limit {
+						t.Errorf("another device's %v lags by %v, expected at most %v", schema.Priority(other), lag, limit)
+					}
+				}
+				s.resetMeasurements()
+				s.run(10 * time.Second)
+				s.expectLag(priority, 1, 10*time.Second)
+				s.expectNominal()
+			})
+		}
+	}
+}
+
+func TestImportIntoHighKeepsTheOthersFresh(t *testing.T) {
+	t.Parallel()
+	s := newImportSite(t)
+	s.importRows(schema.High, 300_000)
+	lag := s.measureOtherLags(25 * time.Second)[schema.High]
+	expect.Failure(t, lag > 2*time.Second, "another device's high lags by %v, expected at most 2s", lag)
+}
+
+// A device gives up a frame after 30 s, and backfill does not run in an overload.
+func TestImportKeepsItsPositionInAnOverload(t *testing.T) {
+	for name, onset := range map[string]time.Duration{"before": -20 * time.Second, "with": 0, "after": 3 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newImportSite(t)
+			if onset <= 0 {
+				s.sampleBits = 16
+				s.run(-onset)
+			}
+			importTime := s.now
+			s.importRows(schema.Low, 100_000)
+			s.run(max(onset, 0))
+			s.sampleBits = 16
+			s.run(importTime + 28*time.Second - s.now)
+			expect.Equal(t, "is saved", s.devices[0].lanes[schema.Low].shoreTime >= importTime, true)
+		})
+	}
+}
