@@ -30,7 +30,7 @@ func (u *uplink) addParityOrRetransmissions(now time.Duration, packet *packetBui
 	if u.hasSentParity = !followsParity && u.addParity(now, packet); u.hasSentParity {
 		return true
 	}
-	u.addRetransmissions(now, packet, u.isHolding || u.isHighLate(now))
+	u.addRetransmissions(now, packet, u.isHolding || u.isHighLate(now) && !u.hasStarvedRepair(now))
 	u.hasSentParity = followsParity && len(packet.blocks) == 0 && u.addParity(now, packet)
 	return u.hasSentParity
 }

@@ -15,6 +15,9 @@ const bulkBatchDelay = 50 * time.Millisecond
 // maxReportWait is the time after which a report precedes High.
 const maxReportWait = 1500 * time.Millisecond
 
+// maxRepairWait is the time after which a repair of Normal or Low may take a packet although High is late.
+const maxRepairWait = time.Second
+
 // Transmit sends packet, which it may keep, to the replica of a path.
 type Transmit func(pathIndex int, packet []byte)
 
@@ -222,6 +225,9 @@ func (u *uplink) addNewBlock(now time.Duration, packet *packetBuilder, class lin
 	} else if class != link.Backfill && u.sender.policy.AwaitsRegistrations {
 		sent.copyLimit = min(u.sender.policy.CopyCount, 1)
 	}
+	if class == link.Normal || class == link.Low {
+		u.bulkSendTime = now
+	}
 	if hasParity {
 		u.parity.addBlock(now, packet.path, sent)
 	}
@@ -230,6 +236,18 @@ func (u *uplink) addNewBlock(now time.Duration, packet *packetBuilder, class lin
 		u.counters.Optional += int64(len(sent.data))
 		u.sender.backfill.Charge(len(sent.data))
 	}
+}
+
+// hasStarvedRepair reports whether a block of Normal or Low has waited for maxRepairWait while High left room for new
+// ones. Those fit behind High and a repair does not, and on a narrow link High is late at the start of every packet.
+func (u *uplink) hasStarvedRepair(now time.Duration) bool {
+	maxSendTime := u.bulkSendTime - u.getRepairRoundTime() - maxRepairWait
+	isStarved := func(sent *sentBlock) bool {
+		return sent.sendTime <= maxSendTime && sent.needsRetransmission(now, u.sender.active)
+	}
+	queues := u.sender.session.queues
+	return slices.ContainsFunc(queues[link.Normal].blocks, isStarved) ||
+		slices.ContainsFunc(queues[link.Low].blocks, isStarved)
 }
 
 // addRetransmissions starts a packet with lost blocks, since a block cannot be split to fit behind new data. It stops
@@ -265,6 +283,8 @@ func (u *uplink) addRetransmissions(now time.Duration, packet *packetBuilder, is
 			sent.recordTransmission(now, u)
 			if queue.class == link.High {
 				u.planCopies(now, sent, true)
+			} else if queue.class == link.Normal || queue.class == link.Low {
+				u.bulkSendTime = 0
 			}
 			packet.addBlock(sent)
 			u.counters.Retransmitted += int64(len(sent.data))

@@ -46,6 +46,8 @@ type uplink struct {
 	// classes selects what the running sendBlocks may send. blockSendTime is when the link last carried a block.
 	classes       classSet
 	blockSendTime time.Duration
+	// bulkSendTime is when it last carried a new block of Normal or Low, or 0 if it has repaired one since.
+	bulkSendTime time.Duration
 	// sendTime is that of the last packet.
 	sendTime time.Duration
 }
