@@ -15,11 +15,8 @@ const parityDelayDivisor, parityShare = 10, 0.3
 // getParityShare returns the size of High's parity relative to its rate. On a narrow link, a parity covers only the one
 // or two packets that leave within its delay.
 func (p *plan) getParityShare() float64 {
-	switch delay := p.limits[schema.High] / parityDelayDivisor; {
-	case p.input.QueueTime > delay:
-		return 1
-	case p.input.QueueTime > delay/2:
-		return 0.5
+	if delay := p.limits[schema.High] / parityDelayDivisor; p.input.QueueTime > delay/2 {
+		return min(p.input.QueueTime.Seconds()/delay.Seconds(), 1)
 	}
 	return parityShare
 }
