@@ -162,6 +162,7 @@ func (s *replicaSession) reportTime() {
 	interval, _ := g.core.sender.GetClusterTime(clock.Now())
 	if timeMs := interval.GetMidpointMs(); time.Since(time.UnixMilli(timeMs)).Abs() <= clock.MaxSkew/2 {
 		s.connection.SendGatewayTime(timeMs)
+		g.core.sender.ChargeHandshakes(s.route.linkName, dtls.GatewayTimeSize)
 		g.core.sender.ChargeBudget(s.route.linkName, dtls.GatewayTimeSize)
 	}
 }

@@ -118,10 +118,15 @@ const maxHandshakeDebt = 2 * 3 * HandshakeSize
 // ChargeHandshakes takes size bytes, which handshakes have sent on a link, from its pacer. On a full link their queue
 // would otherwise look like a fade. The other gateway dials the same replicas, so they count twice.
 func (s *Sender) ChargeHandshakes(linkName string, size int) {
-	if pacer := &findLink(s.links, linkName).pacer; s.deviceCount > 0 {
-		pacer.ChargeUpTo(2*size, maxHandshakeDebt)
+	findLink(s.links, linkName).chargePacer(2 * size)
+}
+
+// chargePacer also counts the probes that a gateway with devices sends while its handshakes are unpaid.
+func (u *uplink) chargePacer(size int) {
+	if u.sender.deviceCount > 0 {
+		u.pacer.ChargeUpTo(size, maxHandshakeDebt)
 	} else {
-		pacer.Charge(2 * size)
+		u.pacer.Charge(size)
 	}
 }
 

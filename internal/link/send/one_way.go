@@ -67,7 +67,8 @@ func (s *Sender) sendOneWayFrames(now time.Duration, transmit Transmit) {
 		return
 	}
 	q.pacer.Refill(now, oneWayShare*u.getCapacity())
-	for q.size > 0 && q.pacer.CanSend() && (q.size >= u.getPacketSize() || now-q.queueTime >= bulkBatchDelay) {
+	for q.size > 0 && q.pacer.CanSend() && u.pacer.CanSend() &&
+		(q.size >= u.getPacketSize() || now-q.queueTime >= bulkBatchDelay) {
 		packet := u.startPacket(now, connected[int(now/oneWayPathTime)%len(connected)])
 		headerSize := len(packet.data)
 		for len(q.elements) > 0 && (len(packet.data) == headerSize || len(q.elements[0]) <= packet.getFreeBytes()) {

@@ -63,7 +63,7 @@ func (u *uplink) startPacket(now time.Duration, destination *path) *packetBuilde
 func (u *uplink) sendPacket(now time.Duration, packet *packetBuilder, transmit Transmit) {
 	size := len(packet.data) + link.PacketOverhead
 	if !packet.isTrial {
-		u.pacer.Charge(size)
+		u.chargePacer(size)
 	}
 	u.counters.Total += int64(size)
 	u.meter.addBytes(size)
