@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"encoding/json"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -111,9 +113,9 @@ func TestNewGatewayKeepsTheBudgetWithoutATotal(t *testing.T) {
 	}
 }
 
-func TestRestartedGatewayKnowsItsUsage(t *testing.T) {
-	t.Parallel()
-	options := Options{
+// newMeteredOptions returns those of a gateway that reaches no shore, and whose link "lte" has a budget.
+func newMeteredOptions(t *testing.T) Options {
+	return Options{
 		Config: config.Gateway{
 			Credential: filepath.Join(t.TempDir(), "credential.pem"), Listen: "127.0.0.1:0",
 			Links: []config.Link{{Name: "lte", RateKbps: 64, MonthlyBudgetMB: 1}},
@@ -121,7 +123,28 @@ func TestRestartedGatewayKnowsItsUsage(t *testing.T) {
 		Credential: pkitest.NewIssuer(t).Issue(pki.RoleGateway, "fenmark", "gateway-1"),
 		Logger:     slog.New(slog.DiscardHandler),
 	}
-	month := time.Now().UTC().Month()
+}
+
+// The stored day is right, and the wall clock is in another month.
+func TestStartWithAWrongWallClockKeepsTheStoredUsage(t *testing.T) {
+	t.Parallel()
+	for _, monthCount := range []int{-12, 12} {
+		options, rightMs := newMeteredOptions(t), time.Now().AddDate(0, monthCount, 0).UnixMilli()
+		stored := protocol.LinkUsage{}.MoveTo(rightMs).Add(900_000)
+		text := expect.Must(json.Marshal(linkUsages{"lte": {stored}}))
+		expect.NoError(t, os.WriteFile(options.Config.Credential+usageExtension, text, 0o600))
+		for range 2 {
+			expect.NoError(t, expect.Must(Start(options)).Close())
+		}
+		var file usageFile
+		expect.NoError(t, file.load(options.Config.Credential))
+		expect.Equal(t, "the usage by a corrected clock", file.getUsage("lte", rightMs), stored)
+	}
+}
+
+func TestRestartedGatewayKnowsItsUsage(t *testing.T) {
+	t.Parallel()
+	options, month := newMeteredOptions(t), time.Now().UTC().Month()
 	for _, expectedBytes := range []uint64{0, 5000, 10_000} {
 		gateway := expect.Must(Start(options))
 		gateway.mutex.Lock()

@@ -67,8 +67,9 @@ func (h *revisionHolder) needsOffer(now time.Duration, number uint64) bool {
 type revisionFetch struct {
 	name string
 	// cancel has no effect once the download has ended. A damaged one is repeated at its deadline too.
-	cancel   func()
-	deadline time.Duration
+	cancel    func()
+	deadline  time.Duration
+	isExpired bool
 }
 
 // distributor fetches the newest revision of the site, each object at most once and only if a node lacks it, and
@@ -127,6 +128,7 @@ func (c *Core) NoteRevokedCredential(now time.Duration, name string) {
 // distributeRevision makes the offers that are due.
 func (c *Core) distributeRevision(now time.Duration) {
 	r := &c.revisions
+	c.expireRevisionFetches(now)
 	if r.announcedNumber == 0 || r.site == nil && !c.findManifest(now) {
 		return
 	}
@@ -254,7 +256,19 @@ func (c *Core) prepareOffer(now time.Duration, name string, holder *revisionHold
 	return offer.Encode()
 }
 
-// fetchRevisionObject starts the download of name, unless one is running within revisionFetchTimeout.
+// expireRevisionFetches cancels the downloads that have had no part within revisionFetchTimeout. One that no node needs
+// any more would otherwise precede models for good.
+func (c *Core) expireRevisionFetches(now time.Duration) {
+	for index := range c.revisions.fetches {
+		fetch := &c.revisions.fetches[index]
+		if !fetch.isExpired && now >= max(fetch.deadline, c.sender.GetObjectPartTime()+revisionFetchTimeout) {
+			fetch.cancel()
+			fetch.isExpired = true
+		}
+	}
+}
+
+// fetchRevisionObject starts the download of name, unless it has one that has not expired.
 func (c *Core) fetchRevisionObject(now time.Duration, name string, handle func(data []byte)) {
 	r := &c.revisions
 	index := slices.IndexFunc(r.fetches, func(fetch revisionFetch) bool { return fetch.name == name })
@@ -264,17 +278,15 @@ func (c *Core) fetchRevisionObject(now time.Duration, name string, handle func(d
 		// A revision can revoke a credential, so its first attempt precedes models.
 		index, r.fetches = len(r.fetches), append(r.fetches, revisionFetch{name: name})
 		fetch = c.sender.FetchUrgentObject
-	case now < max(r.fetches[index].deadline, c.sender.GetObjectPartTime()+revisionFetchTimeout):
+	case !r.fetches[index].isExpired:
 		return
-	default:
-		r.fetches[index].cancel()
 	}
 	// It fails only for a longer name.
 	r.fetches[index].cancel, _ = fetch(name, func(data []byte) {
 		c.options.Logger.Info("downloaded a part of a revision", "object", name, "bytes", len(data))
 		handle(data)
 	})
-	r.fetches[index].deadline = now + revisionFetchTimeout
+	r.fetches[index].deadline, r.fetches[index].isExpired = now+revisionFetchTimeout, false
 }
 
 // takeRevisionReports returns the states that shore has not been told, as far as they fit one status.

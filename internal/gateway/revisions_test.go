@@ -33,3 +33,17 @@ func TestAbsentObjectOfARevisionDoesNotStopAModel(t *testing.T) {
 	})
 	expect.Equal(t, "has arrived", hasArrived, true)
 }
+
+// The device that needed the object has disconnected, so nothing requests it again.
+func TestModelResumesAfterAnAbsentObjectThatNoNodeNeeds(t *testing.T) {
+	t.Parallel()
+	s := newTestSite(t, linkemu.Conditions{RateKbps: 64, DelayMs: 300}, 1, 1)
+	s.shore.Demux.SetObjectSource(func(name string) ([]byte, bool) { return make([]byte, 50_000), name == "model" })
+	hasArrived := false
+	expect.Must(s.cores[0].sender.FetchObject("model", func([]byte) { hasArrived = true }))
+	s.run(3 * time.Second)
+	expect.Equal(t, "has arrived before the revision", hasArrived, false)
+	s.cores[0].fetchRevisionObject(s.now, "absent", func([]byte) {})
+	s.runUntil(2*revisionFetchTimeout, func() bool { return hasArrived })
+	expect.Equal(t, "has arrived", hasArrived, true)
+}

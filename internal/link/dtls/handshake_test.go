@@ -3,6 +3,7 @@ package dtls
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -75,4 +76,29 @@ func TestFlightsOfAnAbandonedHandshakeAreCounted(t *testing.T) {
 			t.Fatal("no repeated flight was counted")
 		}
 	}
+}
+
+// A round trip above flightInterval has the last flight repeated after Dial has returned.
+func TestRepetitionsOfTheLastFlightAreCounted(t *testing.T) {
+	issuer := pkitest.NewIssuer(t)
+	replica, _ := startListener(t, issuer.Issue(pki.RoleTwin, "", "twin-1"))
+	var recordBytes atomic.Int64
+	replica.Address = startTap(t, replica.Address, func(datagram []byte) [][]byte {
+		if datagram[0]&recordEpochMask != handshakeEpochBits {
+			return [][]byte{datagram}
+		}
+		recordBytes.Add(int64(len(datagram)))
+		return nil
+	})
+	var counters ByteCounters
+	credential := issuer.Issue(pki.RoleGateway, "north", "gateway-1")
+	defer expect.Must(Dial(t.Context(), replica, credential, DialOptions{Counters: &counters})).Close()
+	const repeatedBytes = 2000
+	countedBytes := counters.HandshakeSent.Load()
+	for deadline := time.Now().Add(handshakeTimeout); recordBytes.Load() < countedBytes+repeatedBytes; {
+		if time.Sleep(10 * time.Millisecond); time.Now().After(deadline) {
+			t.Fatal("the last flight was not repeated")
+		}
+	}
+	expect.Equal(t, "the repetitions are counted", counters.HandshakeSent.Load() >= countedBytes+repeatedBytes, true)
 }

@@ -157,6 +157,9 @@ func (s *Sender) GetUsage(linkName string) protocol.LinkUsage {
 	return findLink(s.links, linkName).meter.usage
 }
 
+// IsUsageKnown reports whether shore has stated a total for the link with linkName, and so the present period.
+func (s *Sender) IsUsageKnown(linkName string) bool { return findLink(s.links, linkName).meter.isKnown }
+
 // AssumeUsage stands in for shore's total of a link until that arrives. usage is an earlier process's GetUsage, and
 // wallMs selects the periods.
 func (s *Sender) AssumeUsage(linkName string, usage protocol.LinkUsage, wallMs int64) {
