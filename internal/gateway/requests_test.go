@@ -127,3 +127,35 @@ func TestParityOfANarrowLinkLeavesNormalFresh(t *testing.T) {
 	s.expectLag(schema.High, 0.999, 2*time.Second)
 	s.expectLag(schema.Normal, 0.99, 10*time.Second)
 }
+
+// runNarrowLink measures two minutes of deviceCount devices, which begin a minute after a fade to rateKbps.
+func runNarrowLink(t *testing.T, deviceCount int, sampleBits, rateKbps float64, seed uint64) *testSite {
+	s := newEmptyTestSite(t, linkemu.Conditions{RateKbps: 100, DelayMs: 300, LossPercent: 1}, seed)
+	s.sampleBits = sampleBits
+	s.addGateway(schema.DefaultLagLimits(), deviceCount)
+	s.run(15 * time.Second)
+	s.setLink(func(conditions *linkemu.Conditions) { conditions.RateKbps = rateKbps })
+	s.run(time.Minute)
+	s.resetMeasurements()
+	s.run(2 * time.Minute)
+	s.expectLag(schema.High, 0.999, 2*time.Second)
+	return s
+}
+
+// On 16 and 20 kbps High is late at the start of every packet. On 28 kbps parity is over half as large as High.
+func TestNarrowLinkKeepsNormalAndLowFresh(t *testing.T) {
+	t.Parallel()
+	for _, s := range []*testSite{
+		runNarrowLink(t, 120, 0.3, 16, 2), runNarrowLink(t, 150, 0.3, 20, 1), runNarrowLink(t, 150, 1, 28, 2),
+		runNarrowLink(t, 150, 1, 28, 3), runNarrowLink(t, 150, 1, 28, 4),
+	} {
+		s.expectLag(schema.Normal, 0.99, 10*time.Second)
+		s.expectLag(schema.Low, 0.99, 10*time.Second)
+	}
+}
+
+func TestHighIsWidenedUntilLowIsFreshOnANarrowLink(t *testing.T) {
+	t.Parallel()
+	lag := runNarrowLink(t, 150, 1, 32, 1).getLag(schema.Low, 0.99)
+	expect.Failure(t, lag > 10*time.Second, "the 99th percentile of low's lag is %v, expected at most 10s", lag)
+}

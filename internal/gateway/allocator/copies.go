@@ -25,7 +25,7 @@ func (p *plan) getParityShare() float64 {
 // outranks every step but shedding. A copy of each frame may take all that the others leave at max_bound.
 func (p *plan) reserveCopies() float64 {
 	missProbability := p.input.LossRate
-	if p.repairSlacks[schema.High] >= min(p.limits[schema.High].Seconds()/intervalRange, p.maxIntervals[schema.High]) {
+	if p.hasTimeForRepair() {
 		missProbability *= p.input.LossRate // The repair is in time unless it is lost too.
 	}
 	if missProbability > maxMissProbability {
@@ -47,6 +47,10 @@ func (p *plan) reserveCopies() float64 {
 		return p.parityRate
 	}
 	return p.parityRate + highRate
+}
+
+func (p *plan) hasTimeForRepair() bool {
+	return p.repairSlacks[schema.High] >= min(p.limits[schema.High].Seconds()/intervalRange, p.maxIntervals[schema.High])
 }
 
 // canAffordParity reports whether High would fit with parity at its cheapest step, and its backlog would be in time.

@@ -41,13 +41,25 @@ func (p *plan) shortenHighInterval() {
 	limit := p.limits[schema.High].Seconds()
 	trySeconds := func(seconds float64, decimates bool) bool {
 		p.maxIntervals[schema.High] = max(seconds, limit/shortIntervalRange)
-		return p.getSpareRate(decimates) >= 0
+		return p.affordsHighInterval(decimates)
 	}
 	if (p.input.IsFaded || !p.hasReached(decimate)) && trySeconds(slack-highMargin*limit, p.input.IsFaded) ||
 		slack < limit/intervalRange && trySeconds(slack, true) {
 		return
 	}
 	p.maxIntervals[schema.High] = longer
+}
+
+// affordsHighInterval reports whether the lanes fit at High's maxIntervals. If that leaves no time for a repair on a
+// narrow link, each frame's overhead is largely repeated in parity.
+func (p *plan) affordsHighInterval(decimates bool) bool {
+	spareRate := p.getSpareRate(decimates)
+	if share := p.getParityShare(); share > parityShare && p.now < p.copyEndTime && !p.hasTimeForRepair() {
+		for _, lane := range p.input.Lanes[schema.High] {
+			spareRate -= share * p.getRate(schema.High, lane, lan.Step{})
+		}
+	}
+	return spareRate >= 0
 }
 
 // ageStepCount is the number of intervals that allowForAgeExcess tries.
@@ -65,7 +77,7 @@ func (p *plan) allowForAgeExcess() {
 	shortest := max(p.deadlines[schema.High]-p.input.AgeExcess.Seconds()-highMargin*limit, limit/shortIntervalRange)
 	for step := 0; step < ageStepCount && shortest < longer; step++ {
 		p.maxIntervals[schema.High] = shortest + (longer-shortest)*float64(step)/ageStepCount
-		if p.getSpareRate(true) >= 0 {
+		if p.affordsHighInterval(true) {
 			return
 		}
 	}
