@@ -76,7 +76,7 @@ func TestHandshakesOfBothGatewaysDelayOtherPackets(t *testing.T) {
 	}
 }
 
-// After a restart of all twins, the other gateway can have connected and resumed first.
+// The other gateway pays for none of them if only the standby has a new certificate.
 func TestRedialsOfAStandbyExceedTheRateByAtMostOneHandshake(t *testing.T) {
 	t.Parallel()
 	s := newFullSite(t)
@@ -88,7 +88,49 @@ func TestRedialsOfAStandbyExceedTheRateByAtMostOneHandshake(t *testing.T) {
 			permitCount++
 		}
 	}
-	expect.Failure(t, permitCount > 1, "the standby starts %d handshakes at once on a full link", permitCount)
+	expect.Equal(t, "handshakes that the standby starts at once on a full link", permitCount, 1)
+}
+
+// After a restart of all twins, the standby can connect first. It then gets the devices while the other still dials.
+func TestTakeoverAfterAnOutagePaysForTheOtherHandshakes(t *testing.T) {
+	t.Parallel()
+	measureBytes := func(handshakeBytes int) int {
+		s := newFullSite(t)
+		s.addGateway(schema.DefaultLagLimits(), 0)
+		s.run(time.Minute)
+		s.setLink(func(conditions *linkemu.Conditions) { conditions.UplinkDown = true })
+		s.run(2 * time.Second)
+		s.setLink(func(conditions *linkemu.Conditions) { conditions.UplinkDown = false })
+		s.run(2 * time.Second)
+		standby := s.cores[1].sender
+		standby.ChargeHandshakes(protocol.DefaultLinkName, handshakeBytes)
+		s.killFirstGateway()
+		s.sampleBits = 30
+		startBytes := standby.GetCounters().Total
+		s.run(rateWindow)
+		return int(standby.GetCounters().Total - startBytes)
+	}
+	const handshakeBytes = linksim.ReplicaCount * send.HandshakeSize
+	if paidBytes := measureBytes(0) - measureBytes(handshakeBytes); paidBytes < handshakeBytes {
+		t.Errorf("handshakes have displaced %d bytes, expected at least %d", paidBytes, handshakeBytes)
+	}
+}
+
+func TestHandshakesDelayOneWayFrames(t *testing.T) {
+	t.Parallel()
+	s := newFullSite(t)
+	s.setLink(func(conditions *linkemu.Conditions) { conditions.DownlinkDown = true })
+	s.run(5 * time.Second)
+	sender, startBytes := s.cores[0].sender, s.countSentBytes()
+	expect.Equal(t, "needs one-way frames", sender.NeedsOneWayFrames(s.now), true)
+	for range 20 {
+		sender.WriteOneWay(s.now, link.OneWayFrame{Payload: make([]byte, 300)})
+	}
+	sender.ChargeHandshakes(protocol.DefaultLinkName, linksim.ReplicaCount*send.HandshakeSize)
+	s.run(time.Second)
+	if size := s.countSentBytes() - startBytes; size > send.HandshakeSize {
+		t.Errorf("%d bytes were sent while the handshakes were unpaid, expected only probes", size)
+	}
 }
 
 func TestUnansweredHandshakeOfAStandbyPassesItsTurnOn(t *testing.T) {

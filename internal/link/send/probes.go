@@ -170,11 +170,14 @@ func (u *uplink) sendTestPacket(now time.Duration, transmit Transmit) {
 func (s *Sender) TakeDialPermit(now time.Duration, index int) bool {
 	item := s.paths[index]
 	u, isFirst := item.uplink, item.dialTime == 0 && !item.isConnected
-	item.isDialDeferred = isFirst && !u.hasTurn(now)
-	if item.isDialDeferred || u.hasBudget() && !u.takeBudgetPermit(now, item) {
+	// In an outage, twins that start wait for a gateway's time, and the other gateway pays for the handshakes.
+	needsTurn := isFirst || s.IsUp(now)
+	isDeferred := needsTurn && !u.hasTurn(now)
+	if item.isDialDeferred = isFirst && isDeferred; isDeferred ||
+		u.hasBudget() && !u.takeBudgetPermit(now, item) {
 		return false
 	}
-	if item.dialTime = now; isFirst {
+	if item.dialTime = now; isFirst || needsTurn && s.deviceCount == 0 {
 		u.startTurn(now, HandshakeSize)
 	}
 	return true

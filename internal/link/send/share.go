@@ -12,7 +12,9 @@ const (
 
 // SetDeviceCount sets the weight of this gateway's share of the link. Call it before each Poll.
 func (s *Sender) SetDeviceCount(now time.Duration, count int) {
-	s.deviceCount = uint64(count)
+	if s.deviceCount = uint64(count); count > 0 {
+		s.active.chargeFormerGateway(now)
+	}
 	otherCount := s.otherDeviceCount
 	if otherCount > 0 {
 		// Shore counts a device at its former gateway until its control flow is bound at this one.

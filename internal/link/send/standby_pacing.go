@@ -6,7 +6,7 @@ import (
 )
 
 // The gateway with the devices leaves only a reserve of the link to a standby, and does not learn of its start. The
-// standby's first handshakes and its MTU probes therefore take turns in what its probes and reports leave of that.
+// standby's handshakes and its MTU probes therefore take turns in what its probes and reports leave of that.
 
 const (
 	// HandshakeSize is about what a gateway sends in one handshake, from the IP header inward.
@@ -18,6 +18,8 @@ const (
 	// maxOutageTurn ends a turn while the gateway reaches no replica, since the one that it has dialed may be dead. It
 	// covers a handshake and the first acknowledgement on a satellite link.
 	maxOutageTurn = 8 * time.Second
+	// handshakeMemory is the time constant of uplink.recentHandshakeBytes. A handshake on a satellite link takes as long.
+	handshakeMemory = 3 * time.Second
 )
 
 // standbyTurn is a standby's last handshake or MTU probe on a link. The reserve has paid for it at endTime.
@@ -30,8 +32,7 @@ func (u *uplink) startTurn(now time.Duration, size int) {
 	u.turn = standbyTurn{now, min(max(u.turn.endTime, now-maxTurnCredit), now) + duration}
 }
 
-// hasTurn reports whether a path may have its first handshake. The other gateway charges the later ones to its own
-// pacer, since it dials the same replicas.
+// hasTurn reports whether a handshake or an MTU probe may start.
 func (u *uplink) hasTurn(now time.Duration) bool {
 	return u.sender.deviceCount > 0 || now >= u.turn.endTime ||
 		now-u.turn.startTime >= maxOutageTurn && !u.sender.IsUp(now)
@@ -40,6 +41,15 @@ func (u *uplink) hasTurn(now time.Duration) bool {
 // mayProbeMTU lets a standby's first handshakes precede its MTU probes.
 func (u *uplink) mayProbeMTU(now time.Duration) bool {
 	return u.hasTurn(now) && !slices.ContainsFunc(u.paths, func(item *path) bool { return item.isDialDeferred })
+}
+
+// chargeFormerGateway follows a takeover. After an outage the devices move to the gateway that has connected first,
+// and the other one's handshakes are then still running.
+func (u *uplink) chargeFormerGateway(now time.Duration) {
+	if now < u.disturbances.end {
+		u.chargePacer(int(min(u.recentHandshakeBytes, maxHandshakeDebt/2)))
+	}
+	u.recentHandshakeBytes = 0
 }
 
 // EndDialTurn reports that the replica of the path with index has not answered its handshake, which has then cost

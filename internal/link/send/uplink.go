@@ -1,6 +1,7 @@
 package send
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -39,6 +40,8 @@ type uplink struct {
 	delayEvidence
 	trafficLevel
 
+	// recentHandshakeBytes counts those of a gateway without devices, and decays with handshakeMemory.
+	recentHandshakeBytes float64
 	// isHolding is the estimator's IsHolding at the last Poll.
 	isHolding bool
 	// hasSentParity is the last result of addParityOrRetransmissions.
@@ -118,6 +121,7 @@ func (u *uplink) updatePaths(now time.Duration) {
 func (u *uplink) updatePacing(now time.Duration) {
 	u.estimator.SetPacketSize(u.getPacketSize() + link.PacketOverhead)
 	u.isHolding = u.estimator.IsHolding(now)
+	u.recentHandshakeBytes *= math.Exp((u.rateTime - now).Seconds() / handshakeMemory.Seconds())
 	u.updateTrafficLevel(now)
 	u.pacer.Refill(now, u.estimator.GetPacingRate(now))
 	u.assistPacer.Refill(now, u.assistRate*u.getCapacity()/max(u.getPayloadRate(), 1))
