@@ -99,14 +99,14 @@ func TestNewGatewayKeepsTheBudgetWithoutATotal(t *testing.T) {
 		s.links = []send.LinkOptions{{Name: "satellite", RateKbps: 64, DailyBudget: budget}}
 		s.addGateway(schema.DefaultLagLimits(), 1)
 		sender := s.cores[0].sender
-		sender.AssumeUsage("satellite", protocol.LinkUsage{DayBytes: usedBytes}, 0)
+		sender.AssumeUsage("satellite", protocol.LinkUsage{DayBytes: usedBytes})
 		s.run(time.Hour)
 		// A new connection is probed for 3 s without a ration.
 		maxBytes := max((budget-usedBytes)/2, 15_000)
 		if spentBytes := sender.GetUsage("satellite").DayBytes - usedBytes; spentBytes > maxBytes {
 			t.Errorf("%d bytes follow %d, expected at most %d", spentBytes, usedBytes, maxBytes)
 		}
-		sender.AssumeUsage("satellite", protocol.LinkUsage{DayBytes: usedBytes}, 24*time.Hour.Milliseconds())
+		sender.AssumeUsage("satellite", protocol.LinkUsage{DayBytes: usedBytes}.MoveTo(24*time.Hour.Milliseconds()))
 		s.run(TickInterval)
 		expect.Equal(t, "bytes of the next day are few", sender.GetUsage("satellite").DayBytes < 1000, true)
 		expect.Equal(t, "permit on the next day", sender.TakeDialPermit(s.now, 1), true)
@@ -131,14 +131,18 @@ func TestStartWithAWrongWallClockKeepsTheStoredUsage(t *testing.T) {
 	for _, monthCount := range []int{-12, 12} {
 		options, rightMs := newMeteredOptions(t), time.Now().AddDate(0, monthCount, 0).UnixMilli()
 		stored := protocol.LinkUsage{}.MoveTo(rightMs).Add(900_000)
-		text := expect.Must(json.Marshal(linkUsages{"lte": {stored}}))
+		text := expect.Must(json.Marshal(linkUsages{"lte": {Confirmed: stored}}))
 		expect.NoError(t, os.WriteFile(options.Config.Credential+usageExtension, text, 0o600))
 		for range 2 {
-			expect.NoError(t, expect.Must(Start(options)).Close())
+			gateway := expect.Must(Start(options))
+			expect.NoError(t, gateway.Close())
+			if monthCount > 0 {
+				expect.Equal(t, "the usage by a slow clock", gateway.core.sender.GetUsage("lte"), stored)
+			}
 		}
 		var file usageFile
 		expect.NoError(t, file.load(options.Config.Credential))
-		expect.Equal(t, "the usage by a corrected clock", file.getUsage("lte", rightMs), stored)
+		expect.Equal(t, "the usage by a corrected clock", file.usages["lte"].getUsage(rightMs), stored)
 	}
 }
 
@@ -163,7 +167,7 @@ func TestGatewayWithAnExhaustedStoredTotalStillDials(t *testing.T) {
 	sender := send.NewSender(send.SenderOptions{RateKbps: 1000, LagLimits: schema.DefaultLagLimits()})
 	sender.SetLinks([]send.LinkOptions{{Name: "lte", RateKbps: 1000, DailyBudget: 300_000}})
 	sender.AssignPath(0, "lte", "twin-1")
-	sender.AssumeUsage("lte", protocol.LinkUsage{DayBytes: 300_000}, 0)
+	sender.AssumeUsage("lte", protocol.LinkUsage{DayBytes: 300_000})
 	var dialTimes []time.Duration
 	for now := time.Second; now < 2*time.Hour; now += time.Second {
 		if sender.Poll(now, func(int, []byte) {}); now > 2*time.Second && sender.TakeDialPermit(now, 0) {

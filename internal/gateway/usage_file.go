@@ -20,8 +20,6 @@ const (
 	usageCheckInterval = time.Second
 	// The file is written once a link has spent 1/usageStepCount of a budget, which is half of its least reserve.
 	usageStepCount = 100
-	// maxUsageDayCount limits the days that the file keeps of one link.
-	maxUsageDayCount = 8
 )
 
 // usageFile keeps the bytes of the links with a budget, for a gateway that starts while shore cannot state them.
@@ -32,9 +30,18 @@ type usageFile struct {
 	usages linkUsages
 }
 
-// linkUsages has the link names as its keys, and the last written day first. Other days stay until shore states the
-// period, because a wrong wall clock can have ended them.
-type linkUsages map[string][]protocol.LinkUsage
+// linkUsages has the link names as its keys.
+type linkUsages map[string]storedUsage
+
+// storedUsage keeps the last total in a period that shore has stated, since a wrong wall clock must not end that.
+// Assumed is a later one, in the period of the wall clock.
+type storedUsage struct{ Confirmed, Assumed protocol.LinkUsage }
+
+// getUsage returns the counts for the periods that contain wallMs, or those of Confirmed if they are later.
+func (s storedUsage) getUsage(wallMs int64) protocol.LinkUsage {
+	day := max(protocol.LinkUsage{}.MoveTo(wallMs).Day, s.Confirmed.Day)
+	return protocol.LinkUsage{Day: day}.Merge(s.Confirmed).Merge(s.Assumed)
+}
 
 func (f *usageFile) load(credentialPath string) error {
 	if credentialPath == "" {
@@ -52,20 +59,10 @@ func (f *usageFile) load(credentialPath string) error {
 	return nil
 }
 
-// getUsage returns the stored counts of the link with linkName for the periods that contain timeMs.
-func (f *usageFile) getUsage(linkName string, timeMs int64) protocol.LinkUsage {
-	usage := protocol.LinkUsage{}.MoveTo(timeMs)
-	for _, stored := range f.usages[linkName] {
-		usage = usage.Merge(stored)
-	}
-	return usage
-}
-
 // assumeStoredUsage also starts a new period by the wall clock, until shore states a total. The caller holds the lock.
 func (g *Gateway) assumeStoredUsage() {
-	wallMs := time.Now().UnixMilli()
 	for _, item := range g.links {
-		g.core.sender.AssumeUsage(item.Name, g.usageFile.getUsage(item.Name, wallMs), wallMs)
+		g.core.sender.AssumeUsage(item.Name, g.usageFile.usages[item.Name].getUsage(time.Now().UnixMilli()))
 	}
 }
 
@@ -77,23 +74,19 @@ func (g *Gateway) takeUsage(isFinal bool) linkUsages {
 	usages, isDue := linkUsages{}, false
 	for _, item := range g.links {
 		usage, stored := g.core.sender.GetUsage(item.Name), g.usageFile.usages[item.Name]
+		written, next := stored.Assumed, storedUsage{Confirmed: stored.Confirmed, Assumed: usage}
+		if g.core.sender.IsUsageKnown(item.Name) {
+			written, next = stored.Confirmed, storedUsage{Confirmed: usage}
+		}
 		isOutdated := func(period protocol.BudgetPeriod) bool {
-			return len(stored) == 0 || usage.Day != stored[0].Day ||
-				usage.MonthBytes > stored[0].MonthBytes+period.Budget/usageStepCount
+			return usage.Day != written.Day || usage.MonthBytes > written.MonthBytes+period.Budget/usageStepCount
 		}
 		periods := usage.ListBudgetPeriods(convertBudget(item.DailyBudgetMB), convertBudget(item.MonthlyBudgetMB))
-		if len(periods) == 0 {
-			continue
+		if len(periods) > 0 {
+			usages[item.Name], isDue = next, isDue || slices.ContainsFunc(periods, isOutdated)
 		}
-		days := []protocol.LinkUsage{usage}
-		for _, other := range stored {
-			if other.Day != usage.Day && len(days) < maxUsageDayCount && !g.core.sender.IsUsageKnown(item.Name) {
-				days = append(days, other)
-			}
-		}
-		usages[item.Name], isDue = days, isDue || slices.ContainsFunc(periods, isOutdated)
 	}
-	if !isDue && (!isFinal || maps.EqualFunc(usages, g.usageFile.usages, slices.Equal)) {
+	if !isDue && (!isFinal || maps.Equal(usages, g.usageFile.usages)) {
 		return nil
 	}
 	g.usageFile.usages = usages

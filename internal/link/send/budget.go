@@ -160,11 +160,11 @@ func (s *Sender) GetUsage(linkName string) protocol.LinkUsage {
 // IsUsageKnown reports whether shore has stated a total for the link with linkName, and so the present period.
 func (s *Sender) IsUsageKnown(linkName string) bool { return findLink(s.links, linkName).meter.isKnown }
 
-// AssumeUsage stands in for shore's total of a link until that arrives. usage is an earlier process's GetUsage, and
-// wallMs selects the periods.
-func (s *Sender) AssumeUsage(linkName string, usage protocol.LinkUsage, wallMs int64) {
+// AssumeUsage stands in for shore's total of a link until that arrives. usage is from an earlier process's GetUsage,
+// and its Day selects the periods.
+func (s *Sender) AssumeUsage(linkName string, usage protocol.LinkUsage) {
 	if m := &findLink(s.links, linkName).meter; !m.isKnown {
-		m.usage = m.usage.MoveTo(wallMs).Merge(usage)
+		m.usage = usage.Merge(m.usage)
 	}
 }
 
