@@ -46,7 +46,7 @@ func TestImportOfOneDeviceKeepsTheOthersFresh(t *testing.T) {
 				s.importRows(priority, size)
 				for other, lag := range s.measureOtherLags(2 * time.Minute) {
 					if limit := schema.DefaultLagLimits()[other]; lag > limit {
-						t.Errorf("another device's %v lags by %v, expected at most %v", schema.Priority(other), lag, limit)
+						t.Errorf("another %v lags by %v, expected at most %v", schema.Priority(other), lag, limit)
 					}
 				}
 				s.resetMeasurements()
@@ -68,7 +68,9 @@ func TestImportIntoHighKeepsTheOthersFresh(t *testing.T) {
 
 // A device gives up a frame after 30 s, and backfill does not run in an overload.
 func TestImportKeepsItsPositionInAnOverload(t *testing.T) {
-	for name, onset := range map[string]time.Duration{"before": -20 * time.Second, "with": 0, "after": 3 * time.Second} {
+	for name, onset := range map[string]time.Duration{
+		"before": -20 * time.Second, "with": 0, "after": 3 * time.Second,
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := newImportSite(t)

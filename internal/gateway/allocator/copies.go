@@ -50,7 +50,8 @@ func (p *plan) reserveCopies() float64 {
 }
 
 func (p *plan) hasTimeForRepair() bool {
-	return p.repairSlacks[schema.High] >= min(p.limits[schema.High].Seconds()/intervalRange, p.maxIntervals[schema.High])
+	interval := min(p.limits[schema.High].Seconds()/intervalRange, p.maxIntervals[schema.High])
+	return p.repairSlacks[schema.High] >= interval
 }
 
 // canAffordParity reports whether High would fit with parity at its cheapest step, and its backlog would be in time.

@@ -10,7 +10,7 @@ import (
 // ipv6ExtraSize is by how much the header of IPv6 exceeds that of IPv4.
 const ipv6ExtraSize = 20
 
-// The first byte of a protected record has three fixed bits, and the two lowest bits of its epoch (RFC 9147, section 4).
+// The first byte of a protected record has three fixed bits and the lowest two of its epoch (RFC 9147, section 4).
 const recordEpochMask, handshakeEpochBits = 0b1110_0011, 0b0010_0010
 
 // ByteCounters counts what a gateway's sockets carry besides the datagrams of their sessions with IPv4 headers.

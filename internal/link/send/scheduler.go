@@ -283,7 +283,8 @@ func (u *uplink) addRetransmissions(now time.Duration, packet *packetBuilder, is
 			sent.recordTransmission(now, u)
 			if queue.class == link.High {
 				u.planCopies(now, sent, true)
-			} else if queue.class == link.Normal || queue.class == link.Low {
+			}
+			if queue.class == link.Normal || queue.class == link.Low {
 				u.bulkSendTime = 0
 			}
 			packet.addBlock(sent)

@@ -18,7 +18,7 @@ const (
 	// maxOutageTurn ends a turn while the gateway reaches no replica, since the one that it has dialed may be dead. It
 	// covers a handshake and the first acknowledgement on a satellite link.
 	maxOutageTurn = 8 * time.Second
-	// handshakeMemory is the time constant of uplink.recentHandshakeBytes. A handshake on a satellite link takes as long.
+	// handshakeMemory is the time constant of uplink.recentHandshakeBytes.
 	handshakeMemory = 3 * time.Second
 )
 
