@@ -91,29 +91,19 @@ func TestRedialsOfAStandbyExceedTheRateByAtMostOneHandshake(t *testing.T) {
 	expect.Equal(t, "handshakes that the standby starts at once on a full link", permitCount, 1)
 }
 
-// After a restart of all twins, the standby can connect first. It then gets the devices while the other still dials.
-func TestTakeoverAfterAnOutagePaysForTheOtherHandshakes(t *testing.T) {
+// After a restart of all twins, the other gateway's handshakes can follow this one's by several seconds.
+func TestRedialsAfterAnOutageLeaveRoomForTheOtherGateway(t *testing.T) {
 	t.Parallel()
-	measureBytes := func(handshakeBytes int) int {
-		s := newFullSite(t)
-		s.addGateway(schema.DefaultLagLimits(), 0)
-		s.run(time.Minute)
-		s.setLink(func(conditions *linkemu.Conditions) { conditions.UplinkDown = true })
-		s.run(2 * time.Second)
-		s.setLink(func(conditions *linkemu.Conditions) { conditions.UplinkDown = false })
-		s.run(2 * time.Second)
-		standby := s.cores[1].sender
-		standby.ChargeHandshakes(protocol.DefaultLinkName, handshakeBytes)
-		s.killFirstGateway()
-		s.sampleBits = 30
-		startBytes := standby.GetCounters().Total
-		s.run(rateWindow)
-		return int(standby.GetCounters().Total - startBytes)
+	s := newFullSite(t)
+	s.cores[0].sender.ReserveForRedials(s.now, 0)
+	s.run(dialTimeout)
+	startBytes := s.countSentBytes()
+	s.run(rateWindow)
+	if size := s.countSentBytes() - startBytes + linksim.ReplicaCount*send.HandshakeSize; size > maxWindowBytes {
+		t.Errorf("the window has %d bytes, expected at most %d", size, maxWindowBytes)
 	}
-	const handshakeBytes = linksim.ReplicaCount * send.HandshakeSize
-	if paidBytes := measureBytes(0) - measureBytes(handshakeBytes); paidBytes < handshakeBytes {
-		t.Errorf("handshakes have displaced %d bytes, expected at least %d", paidBytes, handshakeBytes)
-	}
+	s.run(rateWindow)
+	expect.Equal(t, "capacity in kbps afterwards", s.cores[0].status.CapacityKbps, uint64(62))
 }
 
 func TestHandshakesDelayOneWayFrames(t *testing.T) {

@@ -46,6 +46,8 @@ type replicaSession struct {
 	nextTimeReport           time.Duration
 	// isOutdated means that connection is from the gateway's former certificate.
 	isOutdated bool
+	// hasConnected means that a handshake has succeeded.
+	hasConnected bool
 }
 
 // listReplicas returns the nodes that host the site. A configured address takes precedence over
@@ -238,7 +240,11 @@ func (s *replicaSession) dial(ctx context.Context, ticks <-chan time.Time) {
 		return
 	}
 	g.logger.Info("connected to a replica", "replica", s.route.Name, "link", s.route.linkName)
+	if s.hasConnected && !options.IsBackground {
+		g.core.sender.ReserveForRedials(clock.Now(), s.index)
+	}
 	s.setConnection(connection)
+	s.hasConnected = true
 	s.unsentTimeReportCount, s.nextTimeReport = timeReportCount+laterTimeReportCount, 0
 	g.workers.Go(func() { s.readAcks(ctx, connection) })
 }

@@ -118,10 +118,7 @@ const maxHandshakeDebt = 2 * 3 * HandshakeSize
 // ChargeHandshakes takes size bytes, which handshakes have sent on a link, from its pacer. On a full link their queue
 // would otherwise look like a fade. The other gateway dials the same replicas, so they count twice.
 func (s *Sender) ChargeHandshakes(linkName string, size int) {
-	u := findLink(s.links, linkName)
-	if u.chargePacer(2 * size); s.deviceCount == 0 {
-		u.recentHandshakeBytes += float64(size)
-	}
+	findLink(s.links, linkName).chargePacer(2 * size)
 }
 
 // chargePacer also counts the probes that a gateway with devices sends while its handshakes are unpaid.

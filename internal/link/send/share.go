@@ -12,9 +12,7 @@ const (
 
 // SetDeviceCount sets the weight of this gateway's share of the link. Call it before each Poll.
 func (s *Sender) SetDeviceCount(now time.Duration, count int) {
-	if s.deviceCount = uint64(count); count > 0 {
-		s.active.chargeFormerGateway(now)
-	}
+	s.deviceCount = uint64(count)
 	otherCount := s.otherDeviceCount
 	if otherCount > 0 {
 		// Shore counts a device at its former gateway until its control flow is bound at this one.

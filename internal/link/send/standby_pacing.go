@@ -18,8 +18,10 @@ const (
 	// maxOutageTurn ends a turn while the gateway reaches no replica, since the one that it has dialed may be dead. It
 	// covers a handshake and the first acknowledgement on a satellite link.
 	maxOutageTurn = 8 * time.Second
-	// handshakeMemory is the time constant of uplink.recentHandshakeBytes.
-	handshakeMemory = 3 * time.Second
+	// After an outage that has ended its sessions, a gateway leaves redialRate bytes per second free for redialTime, or
+	// maxRedialShare of the link if that is less. The other gateway's handshakes can follow its own by a dial's timeout.
+	redialRate, maxRedialShare = 3 * HandshakeSize / 10, 0.1
+	redialTime                 = 20 * time.Second
 )
 
 // standbyTurn is a standby's last handshake or MTU probe on a link. The reserve has paid for it at endTime.
@@ -43,13 +45,17 @@ func (u *uplink) mayProbeMTU(now time.Duration) bool {
 	return u.hasTurn(now) && !slices.ContainsFunc(u.paths, func(item *path) bool { return item.isDialDeferred })
 }
 
-// chargeFormerGateway follows a takeover. After an outage the devices move to the gateway that has connected first,
-// and the other one's handshakes are then still running.
-func (u *uplink) chargeFormerGateway(now time.Duration) {
-	if now < u.disturbances.end {
-		u.chargePacer(int(min(u.recentHandshakeBytes, maxHandshakeDebt/2)))
+// ReserveForRedials reports that a handshake has replaced the session of the path with index during an outage.
+func (s *Sender) ReserveForRedials(now time.Duration, index int) {
+	s.paths[index].uplink.redialEndTime = now + redialTime
+}
+
+// getRedialReserve returns the bytes per second that ReserveForRedials takes from getCeiling.
+func (u *uplink) getRedialReserve(now time.Duration) float64 {
+	if now >= u.redialEndTime {
+		return 0
 	}
-	u.recentHandshakeBytes = 0
+	return min(redialRate, maxRedialShare*u.getCeiling())
 }
 
 // EndDialTurn reports that the replica of the path with index has not answered its handshake, which has then cost

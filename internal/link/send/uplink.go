@@ -1,7 +1,6 @@
 package send
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -40,8 +39,8 @@ type uplink struct {
 	delayEvidence
 	trafficLevel
 
-	// recentHandshakeBytes counts those of a gateway without devices, and decays with handshakeMemory.
-	recentHandshakeBytes float64
+	// redialEndTime ends getRedialReserve.
+	redialEndTime time.Duration
 	// isHolding is the estimator's IsHolding at the last Poll.
 	isHolding bool
 	// hasSentParity is the last result of addParityOrRetransmissions.
@@ -119,9 +118,9 @@ func (u *uplink) updatePaths(now time.Duration) {
 
 // updatePacing refills the pacers and advances the estimator. Only a link with a lasting load is probed for capacity.
 func (u *uplink) updatePacing(now time.Duration) {
+	u.estimator.SetCeiling(u.getCeiling() - u.getRedialReserve(now))
 	u.estimator.SetPacketSize(u.getPacketSize() + link.PacketOverhead)
 	u.isHolding = u.estimator.IsHolding(now)
-	u.recentHandshakeBytes *= math.Exp((u.rateTime - now).Seconds() / handshakeMemory.Seconds())
 	u.updateTrafficLevel(now)
 	u.pacer.Refill(now, u.estimator.GetPacingRate(now))
 	u.assistPacer.Refill(now, u.assistRate*u.getCapacity()/max(u.getPayloadRate(), 1))
