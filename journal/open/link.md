@@ -33,9 +33,9 @@ of delay and 1% loss. Lag is the worst of any `high` stream.
 
 | Test | Cause | Tried |
 | --- | --- | --- |
-| `TestRedialsOfAStandbyExceedTheRateByAtMostOneHandshake` | After a restart of all twins, both gateways dial at once: 70 kbps for 10 s on a link of 64 with 600 ms each way. | [A larger debt of the pacer](../bugs/link/standby-exceeds-link-rate.md) gained 1 kbps. |
 | `TestRolloutOfAHighBoundBlindsNobodyOnALongRoundTrip` | A changed lane waits for shore to accept its list. | [Sending at once](../decisions/revisions.md#blind-time-of-a-changed-bound) got keyframes rejected, and was blind for as long. |
-| `TestImportOfOneDeviceKeepsTheOthersFresh` | An import's frames precede those of the other devices. | [Rejecting them](../decisions/late-frames.md) kept the others fresh, but hid alarms, and was undone. |
+| `TestImportIntoHighKeepsTheOthersFresh` | The frames of an import into `high` precede those of the other devices. So do those of any import on an overloaded site. | [Rejecting them](../decisions/late-frames.md) kept the others fresh, but hid alarms, and was undone. Deferring them is safe only for the other priorities, and where backfill runs. |
+| `TestHighIsWidenedUntilLowIsFreshOnANarrowLink` | With 150 model devices on 32 kbps, `normal` and `low` are fresh for 93 to 98% of the time, and lag by 11.5 s while some `high` lanes are nominal. The link carries less than the allocator plans. | [Three fixes](../bugs/link/narrow-link-never-repairs-low.md) raised that from 75%. What else the plan omits was not traced. |
 | `TestCutToASmallBackupKeepsNormalAndLowFresh` | Frames that were encoded for the primary link precede all newer ones. `normal` and `low` lag by 28 s, against under 10 s on a site that stays on the backup. | [New segments](../decisions/late-frames.md#a-cut-to-a-small-backup) gave 21.5 s. Their keyframes alone exceed what the link carries in time. |
 
 ## Checked by a run
@@ -47,10 +47,10 @@ of delay and 1% loss. Lag is the worst of any `high` stream.
 | The black-box audit reports an announcement that does not follow its predecessor | Its logs for seeds 5501 to 5503 | No bug. Both reports are the documented jump of the sequence after a restore. Neither concerns `decimate: no`. |
 | It reports a bound wider than announced for its time | The same logs, and seed 2202 with 16 devices | No bug. The printed values have their nominal bound. The checker takes the bound for 0 if a widening is announced before a stream's first value. |
 
-## Narrow links
+## A standby's chance losses
 
-After a fade to 16 or 20 kbps with 1% loss, 120 and 150 model devices keep `high` fresh for at least 99.95% and `normal` for 95%, but `low` for only 78 to 96%, and nothing
-is shed. Before [parity was counted](../bugs/link/parity-starves-narrow-link.md), `normal` had 57 to 96% and `low` 63 to 99.6%. What else the allocator's plan omits was not traced.
+A standby sends a probe every 0.65 s, so two chance losses in a row look like an outage, which keeps the devices away for 10 s. In `TestDevicesLeaveAnImpairedGatewayOnce/throttled`, that fits seed 1099,
+which is blind for 8.8 s; the other seeds from 1000 to 1149 have at most 2.5 s. Waiting for a third loss was not tried, since the standby would then miss the short outages that it shares with the active gateway.
 
 ## From reading only
 

@@ -25,6 +25,4 @@ up to 12 kB for handshakes. One handshake of 2 kB cannot be spread, since it wou
 
 **Cost:** Below 185 kbps, a new standby gets one more session every 17 s, or every 8 s while none answers. It dials the rest at once when it gets devices. From 1,000 kbps on, no first handshake waits for over 2 s.
 
-**What is left:** After a restart of all twins, the standby's handshakes can follow the other gateway's, whose debt has then ended while it had nothing to send. The larger debt did not help there.
-Spreading those too would let a dead twin hold the turn while starting twins wait 10 s for a gateway's time. Delaying the active gateway instead would add 1.5 s of blind time to every restart.
-A standby's trials, which devices with late frames request, are not spread either.
+**What was left:** [A restart of all twins](handshakes-exceed-link-rate.md), and a standby's trials, which devices with late frames request.
