@@ -19,7 +19,7 @@ const (
 	// covers a handshake and the first acknowledgement on a satellite link.
 	maxOutageTurn = 8 * time.Second
 	// After an outage that has ended its sessions, a gateway leaves redialRate bytes per second free for redialTime, or
-	// maxRedialShare of the link if that is less. The other gateway's handshakes can follow its own by a dial's timeout.
+	// maxRedialShare of the link if that is less. The other gateway's handshakes can be 8 s later.
 	redialRate, maxRedialShare = 3 * HandshakeSize / 10, 0.1
 	redialTime                 = 20 * time.Second
 )
