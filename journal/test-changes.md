@@ -838,4 +838,4 @@ names do not compile that way, and were not checked.
 | --- | --- | --- |
 | d5cd2dac | `TestFirstSampleOfAReplacedSpoolFollowsAnInterruption` passed without the fix. It lacked the capability, and its restart was a further replaced spool. | It now fails without the fix, and passes with it. |
 | bbf50424 | It changes when a request of `high` is delayed, and added no test. | `TestParityOfANarrowLinkLeavesNormalFresh` now fails without it. |
-| c84de0d8 | It holds no former value of an OPC UA tag that waits for a check, and has no test. | None. |
+| c84de0d8 | It holds no former value of an OPC UA tag that waits for a check, and has no test. | 44037aa6 adds a test of each of its three parts. |

@@ -33,6 +33,8 @@ type Message struct {
 	IsClusterTime bool `json:"is_cluster_time,omitempty"`
 	// IsCopy means that another Message supplies the values that have a timestamp.
 	IsCopy bool `json:"is_copy,omitempty"`
+	// WrittenMs holds, by channel name, the ascending timestamps of the samples that were valid, and have been written.
+	WrittenMs map[string][]int64 `json:"written_ms,omitempty"`
 	// IsTruncated means that Payload is incomplete.
 	IsTruncated bool   `json:"is_truncated,omitempty"`
 	Error       string `json:"error"`

@@ -191,7 +191,11 @@ func (a *mqttAdapter) decodePersistentMessage(
 			"set source.time_format to arrival"))
 	}
 	if err != nil {
-		return records, a.rejectMessage(message, err, false, writer)
+		rejected := a.rejectMessage(message, err, false, writer)
+		if rejected != nil {
+			rejected.WrittenMs = a.listSampleTimes(records)
+		}
+		return records, rejected
 	}
 	return records, nil
 }

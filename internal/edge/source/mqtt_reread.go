@@ -66,7 +66,8 @@ func (s *mqttSession) rereadDeadLetters() {
 		"remaining_count", len(s.next.remaining), "postponed_count", postponedCount)
 }
 
-// decodeDeadLetter returns the samples of message that have a time, and that no other copy of it supplies.
+// decodeDeadLetter returns the samples of message that have a time, and that neither its first reading nor another
+// copy of it has supplied.
 func (a *mqttAdapter) decodeDeadLetter(message deadletter.Message) (records []record.Record, isValid bool) {
 	records, err := a.decodePayload(a.rereadDecoders, mqtt.Message{
 		Topic: message.Topic, Payload: message.Payload, IsTruncated: message.IsTruncated,
@@ -74,9 +75,28 @@ func (a *mqttAdapter) decodeDeadLetter(message deadletter.Message) (records []re
 	})
 	isValid = err == nil && (message.IsCopy || hasSamples(records))
 	removeSamples(records, func(sample record.Sample) bool {
-		return hasArrivalTime(sample) && message.ArrivalMs == 0 || !hasArrivalTime(sample) && message.IsCopy
+		if hasArrivalTime(sample) {
+			return message.ArrivalMs == 0
+		}
+		_, isWritten := slices.BinarySearch(message.WrittenMs[a.channels[sample.Channel].Name], sample.Time.Ms)
+		return message.IsCopy || isWritten
 	})
 	return records, isValid
+}
+
+// listSampleTimes returns a deadletter.Message.WrittenMs.
+func (a *mqttAdapter) listSampleTimes(records []record.Record) map[string][]int64 {
+	timesByName := map[string][]int64{}
+	for _, r := range records {
+		for _, sample := range r.Samples {
+			name := a.channels[sample.Channel].Name
+			timesByName[name] = append(timesByName[name], sample.Time.Ms)
+		}
+	}
+	for _, timesMs := range timesByName {
+		slices.Sort(timesMs)
+	}
+	return timesByName
 }
 
 // undoDecisions restores the origins and source units in live, because only live messages may set them. It reports

@@ -144,3 +144,20 @@ func TestClientIDOutlastsOnlyAReplacedAuthority(t *testing.T) {
 	expect.Equal(t, "the ID after a further renewal", getClientID("02/plant/t1/", false), first)
 	expect.Equal(t, "whether another deployment has it", getClientID("03/plant/t1/", false) == first, false)
 }
+
+func TestDeadLetterWritesOnlyTheSamplesThatWereInvalid(t *testing.T) {
+	directory, settings := t.TempDir(), config.Source{Topic: "t1"}
+	const channels = ",unit,type,scale\nwind,0,0,high,m/s,float,%s\npower,0,0,high,kW,float,%s"
+	deliver := func(b *scriptedBroker, timeMs int64) {
+		b.session.addMessages(b.session.persistent, mqtt.Message{Topic: "t1", Payload: fmt.Appendf(nil,
+			"time,tag,value,unit\n%d,wind,5,m/s\n%[1]d,power,2000,W\n", noonMs+timeMs)})
+		b.commit()
+	}
+	b := startScriptedBroker(t, directory, settings, fmt.Sprintf(channels, "", ""))
+	deliver(b, 0)
+	b.checkSamples(t, "wind", sample{noonMs, "5"})
+	b = startScriptedBroker(t, directory, settings, fmt.Sprintf(channels, "2", "0.001"))
+	deliver(b, 100)
+	b.checkSamples(t, "wind", sample{noonMs + 100, "10"})
+	b.checkSamples(t, "power", sample{noonMs, "2"}, sample{noonMs + 100, "2"})
+}
