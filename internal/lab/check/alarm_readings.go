@@ -142,7 +142,7 @@ func (c *Checker) listRuleReadings(truth *Truth, channel int, history []Sample, 
 				hasIndexBetween(damagedIndexes, current.origin.index, next.origin.index) {
 				r.mayRestart, r.minHoldMs = true, 0
 			}
-			laterLists = lists[current.origin.listIndex:next.origin.listIndex]
+			laterLists = laterLists[:max(next.origin.listIndex, current.origin.listIndex)-current.origin.listIndex]
 		}
 		r.isBeforeRemoval = slices.ContainsFunc(laterLists, func(list []schema.Channel) bool {
 			return list[channel].Name == ""
