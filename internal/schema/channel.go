@@ -141,7 +141,7 @@ func (c *Channel) SharesSeries(other *Channel) bool {
 // CanHoldValueOf reports whether a live value of previous stays right when c replaces that definition.
 func (c *Channel) CanHoldValueOf(previous *Channel) bool {
 	return c.Kind == previous.Kind && c.Unit == previous.Unit && c.TimeResolution >= previous.TimeResolution &&
-		c.KeepsStatesOf(previous)
+		c.Expression == previous.Expression && c.KeepsStatesOf(previous)
 }
 
 // MaxLevel is the bound level at which every channel is at its MaxBound.

@@ -75,3 +75,22 @@ func TestLiveCodeOutlastsOnlyAnEditThatKeepsItsStates(t *testing.T) {
 		expect.Equal(t, name, f.getValue("a", "counter").Quality.IsGood(), test.expectedIsPresent)
 	}
 }
+
+func TestResultEndsWithAnEditOfItsExpression(t *testing.T) {
+	for capabilities, expectedIsPresent := range map[capability.Set]bool{capability.RoughLosses: false, 0: true} {
+		f := newFixture(t, Options{})
+		f.applyInput(Input{Capabilities: capabilities})
+		device := f.addDevice("a")
+		register := func(expression string) {
+			channels := newTestChannels()
+			channels[2].Expression = expression
+			device = device.restart(t, channels)
+			expect.Equal(t, "status", f.register(device).Status, protocol.Accepted)
+		}
+		register("speed > 90")
+		f.runLive(device.startSegment(schema.High, false), tickMs)
+		register("speed > 70")
+		expect.Equal(t, "the result is present", f.getValue("a", "power").Quality.IsGood(), expectedIsPresent)
+		expect.Equal(t, "its input is present", f.getValue("a", "speed").Quality.IsGood(), true)
+	}
+}

@@ -132,9 +132,9 @@ func (d *deviceState) copyLaneValues(priority schema.Priority) LaneValues {
 	return LaneValues{Device: d.info, Priority: priority, Values: values, overrides: source.overrides}
 }
 
-// replaceSchema switches to the channel list of info. Streams keep their state by name. Without comparesStates, as in
-// 0.5.0, a value also outlasts a change of its channel's states.
-func (d *deviceState) replaceSchema(info *Device, comparesStates bool) {
+// replaceSchema switches to the channel list of info. Streams keep their state by name. Without comparesMeaning, as in
+// 0.5.0, a value also outlasts a change of its channel's states or expression.
+func (d *deviceState) replaceSchema(info *Device, comparesMeaning bool) {
 	var previous *schema.Schema
 	if d.info != nil {
 		previous = d.info.Schema
@@ -157,8 +157,8 @@ func (d *deviceState) replaceSchema(info *Device, comparesStates bool) {
 		stream := d.retired[channel.Name]
 		delete(d.retired, channel.Name)
 		contradicts := func(held schema.Channel) bool {
-			if held.Kind, held.Unit = stream.kind, stream.unit; !comparesStates {
-				held.States = ""
+			if held.Kind, held.Unit = stream.kind, stream.unit; !comparesMeaning {
+				held.States, held.Expression = "", channel.Expression
 			}
 			return !channel.CanHoldValueOf(&held)
 		}
