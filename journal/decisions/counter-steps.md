@@ -25,8 +25,9 @@ an invented number.
 
 - A meter that reports 0, and then its total again, looks like a counter that has risen. A read in which a counter leaves 0 is repeated with a
   search for its former total, which grows to all statistics. A total that no rollup has is an increase with a small bound.
-- A rise by less than a doubling is an increase if it is at most 1% of the value, or at most 100 times the rise before or an earlier step from a rest, and no fall takes it back within an hour of the read's end.
-  Up to there, the samples are those of a meter that counts unevenly.
+- A rise by less than a doubling is an increase if it is at most 1% of the value, or at most 100 times the rise before or an earlier step from a rest, and no fall by over 1% takes it back within 32 days of the read's end.
+  Up to there, the samples are those of a meter that counts unevenly, so any rule gives both one answer. A bound for each last rise before a rest would make every turbine's stop inexact.
+  A smaller fall is a dip, and widens only its own window's bound. `TestLastingErrorValueOfAPlausibleSizeIsNoIncrease` is the expected failure.
 - Counters that reset often have wider bounds than before the levels were followed, because their first rises after a reset can be error values. In two days of simulated exact meters, the
   hourly bounds added up to 331 of 11,355 for wind power with hourly resets (1 before), and to 19,421 of 22,863 for quarter-hour steps with hourly resets (12,549 before). Every bound held.
 - An unsigned rollover loses what was counted between the last sample and the maximum, as any reset does.

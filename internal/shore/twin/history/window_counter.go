@@ -334,7 +334,8 @@ func (r *Reader) addCounterNeighbours(
 		if len(streams) == 0 || fromMs >= toMs {
 			return nil
 		}
-		found, err := r.selectStreams(streams).listSummaries(ctx, fromMs, toMs, edgeMs, isBefore)
+		needsNextLevel := func(index int) bool { return !isBefore && builders[streams[index]].lacksNextLevel() }
+		found, err := r.selectStreams(streams).listSummaries(ctx, fromMs, toMs, edgeMs, isBefore, needsNextLevel)
 		if errors.Is(err, store.ErrFileUnavailable) {
 			for _, stream := range streams {
 				builder := &builders[stream]
@@ -351,6 +352,8 @@ func (r *Reader) addCounterNeighbours(
 				if minLevelCount, maxRangeMs = minOriginLevelCount, maxWindowRangeMs; rangeMs >= monthFileMs {
 					minLevelCount = 2
 				}
+			} else if needsNextLevel(index) {
+				minLevelCount = 2
 			}
 			isLast := rangeMs == maxRangeMs || toMs > r.state.TimeMs
 			if !isLast && countLevels(found[index]) < minLevelCount {
@@ -368,8 +371,10 @@ func (r *Reader) addCounterNeighbours(
 
 // listSummaries returns each stream's Summaries of the rollup windows of a range, on one side of edgeMs. It keeps only
 // those that are within maxExcursionMs of edgeMs, and the nearest other one with a good sample. Before edgeMs, it
-// keeps those of appendOriginSummary instead.
-func (r *Reader) listSummaries(ctx context.Context, fromMs, toMs, edgeMs int64, isBefore bool) ([][]Summary, error) {
+// keeps those of appendOriginSummary instead, as it does up to the next level of a stream that needsNextLevel.
+func (r *Reader) listSummaries(
+	ctx context.Context, fromMs, toMs, edgeMs int64, isBefore bool, needsNextLevel func(stream int) bool,
+) ([][]Summary, error) {
 	e, err := r.newExtent(ctx, fromMs, toMs, true)
 	if err != nil {
 		return nil, err
@@ -381,7 +386,7 @@ func (r *Reader) listSummaries(ctx context.Context, fromMs, toMs, edgeMs int64, 
 		case isBefore != (summary.firstMs < edgeMs):
 		case isNear || summary.goodCount > 0 && !slices.ContainsFunc(kept, hasGoodSample):
 			found[stream] = append(kept, *summary)
-		case isBefore && summary.goodCount > 0:
+		case summary.goodCount > 0 && (isBefore || needsNextLevel(stream) && countLevels(kept) < 2):
 			found[stream] = appendOriginSummary(kept, summary)
 		}
 	})
@@ -391,6 +396,17 @@ func (r *Reader) listSummaries(ctx context.Context, fromMs, toMs, edgeMs int64, 
 // lacksOrigin reports whether an increase depends on how the counter has reached the first level that the read has.
 func (b *windowBuilder) lacksOrigin() bool {
 	return slices.ContainsFunc(b.series, func(series *seriesTotals) bool { return series.counter.needsOrigin })
+}
+
+// lacksNextLevel reports whether a later fall can show that the last rise has led to an error value. That of a smaller
+// rise would be a dip.
+func (b *windowBuilder) lacksNextLevel() bool {
+	return slices.ContainsFunc(b.series, func(series *seriesTotals) bool {
+		level := &series.counter.level
+		rise := &level.lastRise
+		return level.hasRisen && rise.isAbrupt && !rise.isInBound && rise.to.TimeMs > b.grid.boundaries[0] &&
+			rise.getSize() > maxDipShare*rise.to.Value
+	})
 }
 
 func hasGoodSample(s Summary) bool { return s.goodCount > 0 }
