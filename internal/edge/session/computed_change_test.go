@@ -76,3 +76,22 @@ func TestChangesThatAreAKnownSpacingApartAreSeparateScans(t *testing.T) {
 	results := h.listComputed(0)
 	expect.Equal(t, "the last results", results[len(results)-2:], []string{"900 good 1", "1000 good 0"})
 }
+
+// A poll that takes longer than its interval has a and b in one row, or in two.
+func TestSlowPollIsNoPauseOfItsSource(t *testing.T) {
+	for delay, expected := range map[time.Duration]schema.Quality{
+		300 * time.Millisecond: schema.Good, 1100 * time.Millisecond: schema.NoData,
+	} {
+		h := newComputingHarness(t, "a - b")
+		h.sender.SetSampledInOrder(true)
+		qualities, values := []schema.Quality{schema.Good, schema.Good}, []schema.Value{9, 2}
+		for range 3 {
+			h.now += 100 * time.Millisecond
+			h.check(h.sender.WriteSampled(h.now, h.now, qualities, values))
+		}
+		h.now, qualities[1] = h.now+delay, schema.Absent
+		h.check(h.sender.WriteSampled(h.now, h.now, qualities, values))
+		h.sender.FlushComputed(h.now)
+		expect.Equal(t, "the quality after "+delay.String(), h.sender.getLatest(2).quality, expected)
+	}
+}

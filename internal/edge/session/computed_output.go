@@ -22,6 +22,8 @@ const (
 	maxJitterMs = 25
 	// maxSpacingRatio is the multiple of the last spacing beyond which a source has skipped more than one scan.
 	maxSpacingRatio = 2.5
+	// maxRowDistanceMs is how far apart a writer of orderedTime can have the rows of one slow poll, without a pause.
+	maxRowDistanceMs = 1000
 	// spacingRelaxationCount is about the number of samples after which a short spacing no longer counts.
 	spacingRelaxationCount = 64
 )
@@ -394,7 +396,8 @@ func (o *computedOutput) takeScan(scan *inputScan, view sampleView) {
 // isInterrupted reports whether input, which was in both previous scans, misses scan beside a pause of the source.
 func (o *computedOutput) isInterrupted(input *computedInput, scan *inputScan) bool {
 	exceeds := func(durationMs, spacingMs int64) bool {
-		return float64(durationMs) > maxSpacingRatio*float64(spacingMs)
+		return float64(durationMs) > maxSpacingRatio*float64(spacingMs) &&
+			(durationMs > maxRowDistanceMs || scan.first.source != orderedTime)
 	}
 	return input.isExpectedAt(scan.timeMs) && (exceeds(scan.timeMs-input.current.TimeMs, input.current.spacingMs) ||
 		scan.nextMs != math.MaxInt64 && exceeds(scan.nextMs-scan.timeMs, o.scanSpacingMs))
