@@ -35,6 +35,18 @@ func TestDamagedRowThatDecimationSkippedIsACertainLoss(t *testing.T) {
 	expect.NoError(t, err)
 }
 
+// A device restarts with a returned channel, and sends rows again whose acknowledged alarm was removed with it. The
+// outcome depends on the timing, which Options.Seed varies.
+func TestRepeatedBackfillRaisesNoAlarmOfAReturnedChannelAgain(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []uint64{2, 5, 6, 12} {
+		options := newAlarmOptions(14200196, addOperators)
+		options.Seed += offset
+		_, err := runStressed(t.Context(), options)
+		expect.NoError(t, err)
+	}
+}
+
 func addOperators(options *Options) {
 	addDeviceActions(options)
 	options.HasOperators = true

@@ -129,10 +129,11 @@ func newRetiredPoint(device string, r *rule, channel *schema.Channel) *point {
 	return p
 }
 
-// repeatsSettledRows reports whether an older copy of the disk sends frame again, after the point that has evaluated it
-// was removed with its channel.
+// repeatsSettledRows reports whether a restarted device or an older copy of its disk sends frame again, after the point
+// that has evaluated it was removed with its channel. The channel can have returned since.
 func (e *evaluation) repeatsSettledRows(frame *Frame) bool {
-	return e.isRetired() && !e.timeline.spans[0].End.IsBefore(frame.Positions.End) && frame.PendingRows.IsEmpty() &&
+	mayRepeat := e.isRetired() || frame.Positions.IsBackfill && e.recorder.engine.HasVersion(episodesVersion)
+	return mayRepeat && !e.timeline.spans[0].End.IsBefore(frame.Positions.End) && frame.PendingRows.IsEmpty() &&
 		frame.UnexpectedRows.IsEmpty() && frame.ReturnedRows.IsEmpty() && e.recorder.engine.HasVersion(6)
 }
 
