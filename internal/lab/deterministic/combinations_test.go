@@ -164,10 +164,13 @@ func addRepeatsAndALostDisk(random *rand.Rand, options *Options) {
 	options.RepeatsTimestamps = true
 }
 
-func TestRefusedSamplesOfTheNextDiskHideNoDestroyedRow(t *testing.T) {
+// In 15001013 refused samples of the next disk lie among the destroyed rows. In 16000051 those are refused themselves.
+func TestRefusedSamplesHideNoDestroyedRow(t *testing.T) {
 	t.Parallel()
-	_, err := runStressed(t.Context(), newCombinationOptions(15001013, 11, addRepeatsAndALostDisk))
-	expect.NoError(t, err)
+	for _, seed := range []uint64{15001013, 16000051} {
+		_, err := runStressed(t.Context(), newCombinationOptions(seed, 11, addRepeatsAndALostDisk))
+		expect.NoError(t, err)
+	}
 }
 
 // Once the faults have ended, this link leaves no excuse for a lag of 2 s or for an interruption.
