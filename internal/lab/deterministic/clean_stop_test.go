@@ -47,6 +47,17 @@ func TestCleanRestartLeavesACertainGap(t *testing.T) {
 	runScripted(t, Options{CleanStopShare: 1}, newTimedEvent(4, workload.ActionKill, "devices:100", 2))
 }
 
+// The restart precedes the restore's end, the device's registration after it, or the end of its backfill.
+func TestRowsAreNeverNoDataAfterARestoreAndACleanRestart(t *testing.T) {
+	t.Parallel()
+	for _, restartS := range []workload.Seconds{10.1, 11, 11.8, 12.6, 13.4, 15} {
+		restore := newTimedEvent(10, workload.ActionRestore, workload.TargetAllReplicas, 0.2)
+		restore.AgeS = 6
+		runScripted(t, Options{CleanStopShare: 1, ChecksPendingRows: true}, restore,
+			newTimedEvent(restartS, workload.ActionKill, "devices:100", 0.3))
+	}
+}
+
 // In this seed a disk returns to a closed copy, after a start that has written two rows without reaching shore.
 func TestRollbackToAClosedSpoolLeavesAnUncertainGap(t *testing.T) {
 	t.Parallel()

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"twinsync.example/twinsync/internal/edge/session"
+	"twinsync.example/twinsync/internal/lab/workload"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -40,6 +41,33 @@ func TestPausedDeviceAcceptsRightTimestampsAfterClusterTimeHasStepped(t *testing
 func TestDestroyedReadingBeforeItsChannelWasDueIsInAGap(t *testing.T) {
 	t.Parallel()
 	expectOnlyViolations(t, newSlowLaneOptions(15000000), "has neither a sample nor a gap")
+}
+
+// A start never learns cluster time on one copy of the disk, and does on another. Both send its first rows.
+func TestRowWithAnEstimatedTimeIsStoredOnceAfterAnotherCopyHasMeasuredIt(t *testing.T) {
+	t.Parallel()
+	options := newAlarmOptions(854, func(options *Options) {
+		_ = options.Workload.Close()
+		options.Workload = expect.Must(workload.Open(workload.Options{
+			Name: "storm", DeviceCount: 1, Seed: options.Seed, Duration: randomDuration,
+		}))
+		options.Scenario.Events, options.Scenario.Link.RateKbps = nil, 400
+		addEvents(options, newTimedEvent(3.94, workload.ActionLinkDown, "", 4.35),
+			newTimedEvent(6.1, workload.ActionKill, "devices:100", 0.2))
+		for _, times := range [][3]workload.Seconds{{8.71, 0.08, 0.77}, {10.17, 0.23, 2.8}, {26.07, 0.3, 17.49}} {
+			rollback := newTimedEvent(times[0], workload.ActionRollback, "devices:100", times[1])
+			rollback.AgeS = times[2]
+			addEvents(options, rollback)
+		}
+	})
+	expectOnlyViolations(t, options, "history holds 2 samples")
+}
+
+// A device crashes before it has learned of a restore, and writes for only 0.4 s more.
+func TestLastRowIsLiveAfterARestoreAndACrash(t *testing.T) {
+	t.Parallel()
+	_, err := runStressed(t.Context(), newCombinationOptions(14200024, 51, addCleanStops))
+	expect.Failure(t, errors.Is(err, ErrNoProgress) && strings.Contains(err.Error(), "last row live"), "%.600v", err)
 }
 
 func TestRightTimestampIsLiveAfterARecoveryWithClocksTenYearsBehind(t *testing.T) {

@@ -104,6 +104,8 @@ type Options struct {
 	InitialTime time.Duration
 	// ChecksWindows checks windows and history during and after the workload. It needs Stress.
 	ChecksWindows bool
+	// ChecksPendingRows reads gaps ten times a second. It suits runs in which no fault destroys a row.
+	ChecksPendingRows bool
 	// RequestsLeases adds a client that requests and releases precision leases.
 	RequestsLeases bool
 	// RepeatsTimestamps makes every caller of WriteAt repeat timestamps, even if a fault destroys its disk.
@@ -373,6 +375,7 @@ func (s *simulation) step() {
 		s.stepGuards()
 		s.stepLeases()
 		s.stepWindows()
+		s.stepPendingRows()
 		s.stepOperator()
 		s.measureRollout()
 		s.checkReleases()
