@@ -7,7 +7,7 @@
 | Passwords (D26), `server_certificate` with `mqtt://`, the source error of a suspended server | Fixed earlier. |
 | `meta.quality: 87` is refused, and 27bcaae ignores it | No fix: 87 is also an Uncertain code of OPC DA, and 27bcaae refuses it outside `meta` too. The message names `quality_field: none`. A record or tag with a quality of its own is read. |
 | `TestMQTTBurstIsStampedOnArrival` failed once with `-race` | It fails so on a sixth of a core: the burst then takes over 1 s, and the device skips delayed messages without a timestamp, as documented. The test is unchanged. |
-| `TestTwinAgreesWithTheServerUnderFaults/modbus` failed once | By the log's times, the server's port closed 0.3 s before the test resumed it, with no output. A stopped process ends only by a signal, whose sender is unknown. The device kept retrying. The test is unchanged. |
+| `TestTwinAgreesWithTheServerUnderFaults/modbus` failed once | By the log's times, the server's port closed 0.3 s before the test resumed it, with no output. A stopped process ends only by a signal, whose sender is unknown. The device kept retrying. Nothing in the test sends one, and 60 further runs on a busy machine passed. The test is unchanged. |
 | A damaged `source-channels.json` stops a start | Deliberate: ignoring it would forget `source_unit` and `restamp_ms`, which prevent wrong values. The message says to delete it. |
 | A Good status with a limit bit or a local override (J9) | No bug: it is the value that the source states. |
 
@@ -50,6 +50,7 @@ and two machines in the expected failure, and a code that goes from 0 to 7 is a 
 
 | Option | Result |
 | --- | --- |
+| Apply a new device's rules | No wrong reading, but a device that follows the manual of 0.5.0 [stops at the upgrade](../bugs/sources/device-upgrade-refuses-message-counter.md). Editing the mapping selects this. |
 | Skip an `id` that shares two times with another | [Built](../decisions/id-columns.md). It leaves machines whose timestamps differ. |
 | Refuse any `id` that returns to an earlier value | A counter that wraps, or a publisher's restart, would stop the device. |
 | Refuse a code that was 0 at the upgrade | Not built. A turbine's own error code would blind it at its first trip. |
@@ -67,6 +68,9 @@ first repeat names both ids.
 A result that was held, and then disputed, or that had no data because its input timed out, is not computed again. History has
 the inputs. An alarm that a held result has raised stands, as with any held value. [The decision](../decisions/computed-channels.md#settled-or-held)
 shows why no rule can avoid both that and a stale result.
+
+An input that comes to rest after a sample in every scan looks like one that has stalled, so a `high` result waits for it. Ending that wait after half of the result's stale limit was
+tried. The result stayed fresh, but two tests then lost an excursion that only the late input shows, so its alarm would be missed for good. A stale result is the smaller harm.
 
 ## A change that no broker has kept
 
