@@ -16,7 +16,7 @@ const bulkBatchDelay = 50 * time.Millisecond
 const maxReportWait = 1500 * time.Millisecond
 
 // maxRepairWait is the time after which a repair of Normal or Low may take a packet although High is late.
-const maxRepairWait = time.Second
+const maxRepairWait = 2 * time.Second
 
 // Transmit sends packet, which it may keep, to the replica of a path.
 type Transmit func(pathIndex int, packet []byte)

@@ -8,11 +8,14 @@
 
 | Cause | Fix | Devices, kbps | Before | After |
 | --- | --- | --- | --- | --- |
-| Other repairs wait while `high` has waited 150 ms. Below 30 kbps a packet takes longer, so that always held. New blocks fit behind `high`, and a repair does not. | A repair that newer blocks have overtaken for a second takes a packet, in turn with them. | 120, 16; 150, 20 | 88.4; 84.8% | 100; 100% |
+| Other repairs wait while `high` has waited 150 ms. Below 30 kbps a packet takes longer, so that always held. New blocks fit behind `high`, and a repair does not. | A repair that newer blocks have overtaken for 2 s takes a packet, in turn with them. | 120, 16; 150, 20 | 88.4; 84.8% | 100; 100% |
 | Half of `high`'s rate was reserved for the parity of two packets, which is as long as the longer one. | The share rises evenly with the packet's time. | 150, 28; 150, 32 | 95.8; 75.7% | 100; 96.1% |
 | `high`'s interval was shortened without counting that parity repeats the extra frames. Lanes stayed shed for it. | It counts, below about 50 kbps. | 150, 16; 200, 20 | 90.7; 24.9% | 100; 99.98% |
 
 Letting the repair precede a whole packet of `high` too gained little, and cost `high` up to 0.7 points. Not shortening `high`'s interval while lanes are shed gave 100 and 57% in the last row.
+
+The figures are for a wait of 1 s. With 2 s, `low`'s mean in eight settings is within 0.7 points of that. 1 s failed `TestSiteLearnsItsFirstStormOnAFullLink`, and 0.5, 2 and 3 s pass: whether the leader's death there
+widens the training sources for a moment depends on the timing.
 
 **Tests:** `TestNarrowLinkKeepsNormalAndLowFresh` and `TestParityOfANarrowLinkLeavesNormalFresh`.
 
