@@ -17,6 +17,8 @@ type poll struct {
 	values   []*ua.DataValue
 	duration time.Duration
 	err      error
+	// requestedAt precedes the Read of values, on the clock of Options.Now.
+	requestedAt time.Time
 }
 
 // startPoll runs read in the background, or returns nil if no item is selected.
@@ -86,8 +88,10 @@ func (c *Client) startValuePoll(ctx context.Context) {
 	if c.pollAt = c.pollAt.Add(c.options.ScanInterval); time.Now().After(c.pollAt) {
 		c.pollAt = time.Now().Add(c.options.ScanInterval)
 	}
+	requestedAt := c.options.Now()
 	c.valuePoll = c.startPoll(ctx, func(item *Item) bool { return item.IsPolled() || item.needsRead },
 		func(ctx context.Context, p *poll) (err error) {
+			p.requestedAt = requestedAt
 			p.values, err = c.ReadValues(ctx, listNodes(p.items))
 			return err
 		})
@@ -102,7 +106,9 @@ func (c *Client) finishValuePoll(message *Message) error {
 		if item := p.items[index]; c.session.Items[item.Handle] == item && (item.IsPolled() || item.needsRead) &&
 			item.metadata == p.previous[index] {
 			value.Status &^= metadataBits
-			message.addChange(item, value, !item.IsPolled())
+			if message.addChange(item, value, !item.IsPolled()); item.IsPolled() {
+				message.Changes[len(message.Changes)-1].PolledAt = p.requestedAt
+			}
 			item.hasDelivered = true
 		}
 	}

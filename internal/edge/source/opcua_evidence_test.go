@@ -1,12 +1,14 @@
 package source
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/gopcua/opcua/ua"
 
+	"twinsync.example/twinsync/internal/base/uaclient"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -94,4 +96,26 @@ func TestLateChangeDisputesTheHeldSamplesOfAnEarlierRun(t *testing.T) {
 	s.checkContains(1910, "1")
 	s.checkContains(2000, "2")
 	s.checkContains(4010, "disputed")
+}
+
+// A counter rises every 100 ms, and is polled every 300 ms. No Read returns one of its values twice.
+func TestPolledValueIsNotHeldUntilTheNextPoll(t *testing.T) {
+	s := newScriptedServer(t, 0)
+	s.state.setSampling(0, 100, 100)
+	for timeMs := int64(300); timeMs <= 6000; timeMs += 50 {
+		s.fixedNow = time.UnixMilli(noonMs + timeMs)
+		if polledMs := timeMs - 50; polledMs%300 == 0 {
+			s.state.items[0].observePoll(time.UnixMilli(noonMs + polledMs))
+			s.publish(timeMs, timeMs, false, [2]int64{polledMs, polledMs / 100})
+		} else {
+			expect.NoError(t, s.state.handlePublish(&uaclient.Message{
+				SentAt: s.fixedNow, ArrivedAt: s.fixedNow, PublishTime: s.fixedNow, IsComplete: true,
+			}, nil))
+		}
+	}
+	samples := s.getSamples("a")
+	expect.Equal(t, "whether the polls have samples", len(samples) >= 15, true)
+	for _, found := range samples {
+		expect.Equal(t, "the value", found, sample{found.timeMs, fmt.Sprint((found.timeMs - noonMs) / 100)})
+	}
 }

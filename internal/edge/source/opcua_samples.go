@@ -48,6 +48,8 @@ type monitoredItem struct {
 	// pollTime is the server timestamp of the last Read, which has advanced pollCount times without a notification.
 	pollTime  time.Time
 	pollCount int
+	// polledAt and formerPolledAt are the uaclient.Change.PolledAt of the last two values.
+	polledAt, formerPolledAt time.Time
 	// unitErr says why unit, the node's last one, is not the channel's. lastUnitErr is the last such error.
 	unit                 uaclient.Unit
 	unitErr, lastUnitErr error
@@ -200,6 +202,10 @@ func (s *subscriptionState) handlePublish(
 	return s.scans.writeScans()
 }
 
+func (i *monitoredItem) observePoll(polledAt time.Time) {
+	i.formerPolledAt, i.polledAt = i.polledAt, polledAt
+}
+
 // addNotification appends value to s.changes. newest is the item's last value in the same response.
 func (s *subscriptionState) addNotification(channelIndex int, value, newest *ua.DataValue, times publishTimes) {
 	item, channel := &s.items[channelIndex], &s.writer.channels[channelIndex]
@@ -249,6 +255,9 @@ func (s *subscriptionState) addNotification(channelIndex int, value, newest *ua.
 	if skewMs != 0 || c.uncertaintyMs == assembler.Never {
 		// The mark outlasts the change, because each start and end of it costs a frame and a write to the spool.
 		s.writer.estimatedEndMs = times.publishMs + maxLatenessMs
+	}
+	if previous != nil && !item.formerPolledAt.IsZero() { // Polls of a distant server are several scans apart.
+		c.uncertaintyMs = max(c.uncertaintyMs, c.Time.Ms-item.formerPolledAt.UnixMilli()-item.samplingMs*3/2)
 	}
 	if value.Status&overflowBits == overflowBits {
 		c.uncertaintyMs = assembler.Never

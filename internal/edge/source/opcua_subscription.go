@@ -129,6 +129,11 @@ func (s *opcuaSubscription) handleMessages(ctx context.Context, messages []*uacl
 		}
 	}
 	for position, message := range messages {
+		for _, change := range message.Changes {
+			for _, channel := range s.channelsByItem[change.Item] {
+				s.state.items[channel].observePoll(change.PolledAt)
+			}
+		}
 		if err := s.state.handlePublish(message, notifications[position]); err != nil {
 			return err
 		}
