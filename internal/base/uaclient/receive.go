@@ -28,7 +28,7 @@ type Change struct {
 	Value *ua.DataValue
 	// IsRepeat means that an earlier connection or process may have delivered the value.
 	IsRepeat bool
-	// PolledAt precedes the Read of a polled item's value, on the clock of Options.Now. It is zero for a monitored item.
+	// PolledAt precedes the Read of a polled item's value, on the clock of Options.Now. Otherwise it is zero.
 	PolledAt time.Time
 	// Unit, which was read from unitProperty, and types are the metadata that applies to Value.
 	Unit         Unit
