@@ -32,7 +32,8 @@ did not recur. Two later reports of a black-box checker led to two fixes, of
 channel list, and neither explains this one. Nor did it recur in 80 simulated mixes of restores, restarts, list changes and outages with a read every
 200 ms, or in five more runs of that checker. The checker does take a restarted device's first row for such a one if the device has stamped it,
 because it expects that row up to 64 ms earlier than history has it. Another 200 simulated runs read three channels' gaps every 100 ms, beyond the live value too, and found none.
-`TestRowsAreNeverNoDataAfterARestoreAndACleanRestart` keeps that check.
+`TestRowsAreNeverNoDataAfterARestoreAndACleanRestart` keeps that check. Two more runs of the black-box checker, with 14 devices, restores and restarts only, had no such gap. One showed that the
+open gap after a slow channel's last sample can turn from uncertain to certain, which fits a crash that is more than a gap threshold before the present.
 
 A `high` result waits until a slower input without an interval is stale, if that input was in every scan and then rests
 (`TestInputThatRestsAfterEveryScanMakesNoHighResultStale`). A rest and a stall give the device the same samples. Ending the wait within the
@@ -43,10 +44,10 @@ failed `TestFalseResultDoesNotEndTheWaitOfEarlierOnes`. Both need a held result 
 | --- | --- |
 | Seed 14200024 of the clean stops: a device's last row never becomes live | The device crashes before it has learned of a restore, and writes for 0.4 s more. Those rows lie within the crash's margin below the as-of floor, so P4 keeps them from being live. The values are stale. The checker allows that only for rows that were refused. |
 | Seed 14400620 of the alarms: a right timestamp is refused below the as-of floor | All twins' clocks are ten years behind at a recovery, and cluster time steps back again at a later restart of a twin. By the logs and the code, a device that starts then takes that step for the recovery's, and adds the floor's margin of 2 s. The value is stale for that long. Nothing tells the device in which epoch time was set back, and a lower floor would risk P4. Seeds 15002002, 15002018 and 15003011 end with the same refusal. |
-| Seed 15000000 of the slow lanes: a destroyed reading precedes its gap | A start's first scan has a slow channel's sample, and a rollback takes the next, half an interval later. The gap of a crash starts one interval after the last sample. Starting it at once would take that sample's whole weight at every crash, since shore has no later time for the lane. |
+| Seeds 15000000 and 15005019 of the slow lanes: a destroyed reading precedes its gap | A start's first scan has a slow channel's sample, and a rollback takes the next, half an interval later. The gap of a crash starts one interval after the last sample. Starting it at once would take that sample's whole weight at every crash, since shore has no later time for the lane. |
 | One of 350 runs with three copies of a disk: a reading has two samples | A start's first rows have estimated times on one copy, and measured ones on another. Shore drops a repeated estimate, but keeps one that came first, with its mark. The checker reports it only if both times are equal. Dropping an estimated sample that agrees with another one would also drop readings of a run that overlaps it, and a measured row has no index to match. |
 | Seed 15003014 of the clocks ahead: destroyed rows are in no gap | Cluster time stepped back, so their times lie between regular samples of the earlier run. A gap there would cut samples that lack nothing. |
-| Seeds 15004129 of the alarms and 16000061 of the power losses: a real loss is uncertain | In the first, the lost row is 1 ms from its neighbours, so no sample was due. The second is not traced. |
+| Seeds 15004129 and 15006083 of the alarms, and 16000061 of the power losses: a real loss is uncertain | In the first two, the samples around the lost row are less than an interval apart, so none was due. The third is not traced. |
 | `audit -seed 6`, with 16 lossy devices: silent devices have no alarm | The check excuses the time after a `link` alarm by the final journal. In seed 6 all twins were wiped later, which erased that evidence. |
 | A black-box checker: rows that their device has stamped seem to be skipped | In the one run that was traced, a wipe and a recovery had taken them from the final history, so that checker had guessed their times, 1 ms too late. |
 
