@@ -198,7 +198,9 @@ func TestClearOfACopyThatRanOfflineSplitsAnExcursionOfTheOther(t *testing.T) {
 
 // The value 18 is in the deadband, so only the other copy's readings can end the offline copy's excursion.
 func TestExcursionOfACopyThatRanOfflineEndsAtALaterClearOfTheOther(t *testing.T) {
-	for clearDuration, isActive := range map[time.Duration]bool{time.Second: false, 200 * time.Millisecond: true} {
+	for clearDuration, isActive := range map[time.Duration]bool{
+		time.Second: false, 600 * time.Millisecond: false, 500 * time.Millisecond: true, 200 * time.Millisecond: true,
+	} {
 		o := newOrderFixtureWithRule(t, alarmrule.Rule{
 			Name: "overspeed", Condition: "speed > 20", Deadband: 5, OffDelay: 500 * time.Millisecond,
 		})

@@ -2,6 +2,7 @@ package alarm
 
 import (
 	"cmp"
+	"math"
 
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/schema"
@@ -99,15 +100,20 @@ type evaluation struct {
 // passClearSamples is the fast path for a stream in its normal state. It takes the leading rows of a live frame that
 // continues the point's rows and leaves it in that state, and returns their number.
 func (p *point) passClearSamples(frame *Frame, engine *Engine) (rowCount int) {
-	// From episodesVersion on, clearedMs needs the off delay of an inactive alarm too.
-	if p.tail.zone != zoneClear ||
-		!p.tail.isDecided && (p.timeline != nil || p.status.IsActive || engine.HasVersion(episodesVersion)) ||
+	if p.tail.zone != zoneClear || !p.tail.isDecided && (p.timeline != nil || p.status.IsActive) ||
 		p.sampleCause != CauseNone || p.status.Cause != CauseNone || p.last.scope != frame.TimestampScope ||
 		p.last.revision != p.revision {
 		return 0
 	}
-	p.tail.isDecided = true
-	rows, floorMs := frame.Rows, max(p.asOfMs, p.last.acceptedMs)
+	rows, floorMs, limitMs := frame.Rows, max(p.asOfMs, p.last.acceptedMs), int64(math.MaxInt64)
+	// From episodesVersion on, clearedMs needs the off delay of an inactive alarm too. The reading that ends or
+	// restarts that delay takes the general path.
+	if p.tail.isDecided = p.tail.isDecided || !engine.HasVersion(episodesVersion); !p.tail.isDecided {
+		if p.last.isBad || p.last.isRefused || p.tail.endMs != floorMs {
+			return 0
+		}
+		limitMs = floorMs + min(p.rule.OffDelay.Milliseconds()-p.tail.heldMs, p.staleAfterMs)
+	}
 	lastMs, kind := floorMs, p.channel.Kind
 	low, high := p.rule.Hold.GetFailingInterval()
 	for cell := p.column; rowCount < len(rows.Times); rowCount, cell = rowCount+1, cell+rows.Width {
@@ -115,7 +121,7 @@ func (p *point) passClearSamples(frame *Frame, engine *Engine) (rowCount int) {
 		if quality == schema.Absent {
 			continue
 		}
-		if !quality.IsGood() || p.rule.Hold.RejectsHeld(quality) || timeMs <= lastMs ||
+		if !quality.IsGood() || p.rule.Hold.RejectsHeld(quality) || timeMs <= lastMs || timeMs > limitMs ||
 			clock.IsFuture(timeMs, frame.TimeMs) {
 			break
 		}
@@ -128,6 +134,9 @@ func (p *point) passClearSamples(frame *Frame, engine *Engine) (rowCount int) {
 		lastMs = timeMs
 	}
 	if lastMs > floorMs {
+		if !p.tail.isDecided {
+			p.tail.heldMs, p.tail.endMs = p.tail.heldMs+lastMs-floorMs, lastMs
+		}
 		p.last.end, p.last.acceptedMs, p.last.isRefused = frame.Positions.End, lastMs, false
 		p.last.timeMs, p.last.isBad, p.last.isEstimated = lastMs, false, false
 		p.asOfMs, p.staleAtMs, p.contradictedMs = lastMs, frame.getOriginMs(lastMs)+p.staleAfterMs, 0
