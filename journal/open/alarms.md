@@ -1,12 +1,5 @@
 # Alarms: what stays open, and what is no bug
 
-## Two edits in an outage
-
-One edit raises the live value, a second one clears it, and backfill continues that excursion under the first rule. It is raised again, marked as a possible repeat
-(`TestExcursionInTransitContinuesARaiseThatASecondEditHasCleared`, and seed 15003042 of the rule edits). Readings in transit are compared with the state before both edits, and so follow the clear.
-
-Moving that clear behind them passed both, and was not kept: 5 of 250 seeds of the rule edits then missed an excursion, and none did without it. A marked repeat is the lesser fault.
-
 ## The dashboard after a loss of quorum
 
 A page that is opened between the return of a quorum and the next gateway report, for 1 to 2 s, says "Link down"
@@ -27,6 +20,13 @@ These options were compared by reading, and none was built.
 - Two deployments with one site name and one Alertmanager have the same labels. The manual requires different names.
 - An excursion while a device was out of service is raised, as late, if its backfill arrives after the return to service. It is true, and errs towards a page.
 - Two restores reuse a sequence only if their cluster times differ by less than 1 ms per 1,000 events.
+
+## Failing seeds
+
+| Seed | Finding |
+| --- | --- |
+| 5029 of the alarms: two excursions raise nothing | A recovery returns to a state from just after the rule's creation, before any reading. Backfill then has readings that are dated ten years earlier, and that precede each live row. They equal readings from before the rule, which raise nothing. |
+| 17000182 of the rule edits: a clear is not justified | The checker. An excluded alarm is cleared in the millisecond of the edit that includes its stream again. That edit applies only afterwards. |
 
 ## Not reproduced
 

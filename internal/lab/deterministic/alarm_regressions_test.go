@@ -93,7 +93,8 @@ func TestRuleEditsUnderRandomFaultsThatOnceFailed(t *testing.T) {
 	// In 2231 an edit's delay starts at a live value that is not the last reading before the edit.
 	// In 517 a removed channel returns to its rule.
 	// In 2132 a power loss takes the last row that a lane has skipped.
-	for _, seed := range []uint64{12, 21, 70, 297, 444, 517, 2132, 2231} {
+	// In 5017, 15003042 and 17000016 a second edit clears the raise of the first, before the readings in transit.
+	for _, seed := range []uint64{12, 21, 70, 297, 444, 517, 2132, 2231, 5017, 15003042, 17000016} {
 		runAlarmSeed(t, seed, addAlarmEdits)
 	}
 }

@@ -334,8 +334,6 @@ func TestExcursionInTransitContinuesARaiseThatASecondEditHasCleared(t *testing.T
 	o.runNumber(10, time.Second, o.live)
 	o.backfill(o.device, startMs+2100, startMs+2500, 15)
 	o.backfill(o.device, startMs+2500, startMs+3000, 25)
-	raises := o.listEventTimes("raised")
+	expect.Equal(t, "raises", o.listEventTimes("raised"), []int64{2000})
 	expect.Equal(t, "active", o.getAlarm("a", "overspeed").IsActive, false)
-	expect.Equal(t, "count of unmarked raises", len(raises)-len(o.listPossibleRepeats()), 1)
-	expect.Failure(t, len(raises) > 1, "one excursion is raised at %v", raises)
 }

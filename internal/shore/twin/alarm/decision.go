@@ -57,7 +57,7 @@ func (e *evaluation) addDecision(key *sortKey, change transition) {
 	e.keepStateOfOtherCopy(&added)
 	t, index, followsExclusion := e.timeline, 0, e.wasExcluded
 	if t != nil {
-		if index = t.postponeEdits(&added); !t.hasOnlyExclusionsFrom(index) {
+		if index = t.postponeEdits(&added, e.recorder.engine); !t.hasOnlyExclusionsFrom(index) {
 			if !t.decisions[index].followsOmissions {
 				t.decisions = slices.Insert(t.decisions, index, added)
 				e.noteInsertion(index)

@@ -61,7 +61,7 @@ func (e *evaluation) addExclusion(key *sortKey) {
 		e.wasExcluded = true
 		return
 	}
-	index := t.postponeEdits(&added)
+	index := t.postponeEdits(&added, e.recorder.engine)
 	if index > 0 && t.decisions[index-1].isExclusion && t.decisions[index-1].key.revision == key.revision {
 		return
 	}

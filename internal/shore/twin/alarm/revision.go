@@ -177,13 +177,18 @@ func (t *timeline) findEditsBefore(endIndex int, revision uint32) int {
 // postponeEdits returns the index for added. An edit's decision has the key of the live value, but the readings that
 // were in transit precede the edit. So it moves after added, if that is of those and either continues the state before
 // the edit, or is no part of the excursion that the edit has raised.
-func (t *timeline) postponeEdits(added *decision) int {
+func (t *timeline) postponeEdits(added *decision, engine *Engine) int {
 	end := max(t.findDecisionAfter(&added.key), 1)
 	start := t.findEditsBefore(end, added.key.revision)
 	if start == end {
 		return end
 	}
 	last := &t.decisions[end-1]
+	if !last.isActive && start < end-1 && t.decisions[end-2].isActive && engine.HasVersion(episodesVersion) {
+		// A second edit has cleared the raise of the first, which is ordered as if it were the only one.
+		last.postponeTo(added)
+		return t.postponeEdits(added, engine)
+	}
 	// A raise that such a decision already follows stays, so that a clear between the two separates them.
 	isFollowed := last.isActive && end < len(t.decisions) && t.decisions[end].key.revision < last.key.revision
 	if isFollowed || t.decisions[start-1].isActive != added.isActive && (!last.isActive || !last.followsFormerClear) {
@@ -191,11 +196,16 @@ func (t *timeline) postponeEdits(added *decision) int {
 	}
 	last.followsFormerClear = last.followsFormerClear || !added.isActive
 	for index := start; index < end; index++ {
-		key := added.key
-		key.revision = t.decisions[index].key.revision
-		t.decisions[index].key = key
+		t.decisions[index].postponeTo(added)
 	}
 	return start
+}
+
+// postponeTo gives d, the decision of an edit, the reading of added.
+func (d *decision) postponeTo(added *decision) {
+	key := added.key
+	key.revision = d.key.revision
+	d.key = key
 }
 
 // hasOpenEdit reports whether the state is that of an edit's decision, which postponeEdits can still move.
