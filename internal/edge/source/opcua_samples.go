@@ -241,8 +241,7 @@ func (s *subscriptionState) addNotification(channelIndex int, value, newest *ua.
 	case s.trustsSourceTime && timestamp.Unix() > 0:
 		c.Time = record.Time{Kind: record.UnixTime, Ms: timestamp.UnixMilli()}
 	case previous == nil:
-		c.Time.Ms, c.isInitial = item.findFirstTime(timestamp, times)
-		c.isInitial = c.isInitial && !s.trustsSourceTime
+		skewMs = s.setFirstTime(&c, value, newest, times)
 	case !s.trustsSourceTime && !s.replacesOldTimes && item.isRestored(previous, value, times):
 		item.latest, item.goodTimestamp = value, timestamp
 		item.deferRestoredValue(c.Reading, lastGood != nil && !reflect.DeepEqual(lastGood.Value, value.Value), times)

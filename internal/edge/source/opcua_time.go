@@ -37,6 +37,9 @@ func (t publishTimes) convertTime(timestamp time.Time) int64 {
 type itemClock struct {
 	// startMs is when the item was created, and lastMs the time of its last change, or 0.
 	startMs, lastMs int64
+	// resumedMs is when the queue that an earlier process has left begins, judging by the channel's newest sample. It
+	// is 0 if that is unknown or not needed.
+	resumedMs int64
 	// startsWithRepeat means that an earlier process can have had the first value, which is then no change.
 	startsWithRepeat bool
 	// samplingMs is how long the server may take to notice a change.
@@ -89,6 +92,15 @@ func (c *itemClock) findFirstTime(timestamp time.Time, times publishTimes) (time
 	return c.lastMs, isInitial
 }
 
+// getReportedMs returns a time at which the server had not seen the changes of a response.
+func (c *itemClock) getReportedMs(times publishTimes) int64 {
+	reportedMs := max(times.previousMs, c.startMs)
+	if times.replacesOldTimes && times.previousMs == 0 {
+		reportedMs = max(reportedMs, min(c.resumedMs, times.publishMs))
+	}
+	return reportedMs - c.samplingMs
+}
+
 // findChangeTime returns the time of value, which follows previous. newest is the item's last value in the same
 // response. The other results are 0 unless the timestamp was replaced. A time before lastMs is out of order.
 //
@@ -97,9 +109,7 @@ func (c *itemClock) findFirstTime(timestamp time.Time, times publishTimes) (time
 func (c *itemClock) findChangeTime(
 	previous, value, newest *ua.DataValue, times publishTimes,
 ) (timeMs, uncertaintyMs, skewMs int64) {
-	// The server had not seen the change at reportedMs.
-	reportedMs := max(times.previousMs, c.startMs) - c.samplingMs
-	timestamp := getTimestamp(value)
+	reportedMs, timestamp := c.getReportedMs(times), getTimestamp(value)
 	timeMs = times.convertTime(timestamp)
 	c.changePublishMs = times.publishMs
 	// A change that has waited for longer than the lead is not in the future. Only one that is too early for the lead

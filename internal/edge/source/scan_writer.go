@@ -29,6 +29,8 @@ type change struct {
 	isNew bool
 	// isFirstOfMember means that its timestamp can be that of another member's change.
 	isFirstOfMember bool
+	// hasRepeatedTime means that its timestamp is that of an earlier session's change, so Time is an estimate.
+	hasRepeatedTime bool
 	// isMovedMatch means that matchMovedSample has taken it for a repeat.
 	isMovedMatch bool
 	// These are the fields of assembler.Change.
@@ -173,9 +175,10 @@ func (w *scanWriter) disputeEarlierSessions(changes []change, batch []assembler.
 	}
 	for _, late := range w.sink.ListContradicted(old) {
 		c := sourceByChange[late]
+		needsSample := c.Time.Ms != c.sourceMs && !c.hasRepeatedTime
 		w.measured.DisputeEarlierSession(
 			assembler.Change{Channel: late.Channel, TimeMs: c.sourceMs, Quality: schema.Good, Value: late.Value},
-			w.startMs, c.Time.Ms != c.sourceMs && late.TimeMs > w.tags.definitions[c.Channel].SinceMs)
+			w.startMs, needsSample && late.TimeMs > w.tags.definitions[c.Channel].SinceMs)
 	}
 }
 
