@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/lab/linkemu"
+	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
@@ -86,4 +87,25 @@ func TestImportKeepsItsPositionInAnOverload(t *testing.T) {
 			expect.Equal(t, "is saved", s.devices[0].lanes[schema.Low].shoreTime >= importTime, true)
 		})
 	}
+}
+
+// The site seems to have room while the source that overloads it is stalled.
+func TestBurstAfterTheStallOfAnOverloadingLaneKeepsItsPosition(t *testing.T) {
+	t.Parallel()
+	s := newImportSite(t)
+	const rowSize = 500
+	stalled := s.devices[0]
+	s.sampleBits, stalled.lanes[schema.Low].addedSize = 3.5, rowSize
+	s.run(time.Minute)
+	stalled.isIdle = true
+	s.run(25 * time.Second)
+	burstTime := s.now
+	for range 300 {
+		stalled.writeRow(s.now, s.sampleBits)
+	}
+	stalled.heartbeat.Allocations[schema.Low].Step = lan.Step{}
+	stalled.lanes[schema.Low].requestedSpan, stalled.isIdle = lan.MaxDuration, false
+	stalled.sendFrame(s.now, int(schema.Low))
+	s.run(29 * time.Second)
+	expect.Equal(t, "is saved", stalled.lanes[schema.Low].shoreTime >= burstTime, true)
 }

@@ -35,6 +35,7 @@ deferral makes that more likely. It therefore needs a site that can backfill:
 - The link and shore allow backfill.
 - The site's nominal demand has fit 90% of the present rate within a lag limit before the import. That demand stands in for the lane's own, whose report is far too high for about 15 s.
 - The nominal demand of the other lanes still fits.
+- No overload of over 30 s has ended within 5 minutes. Its source may only have been stalled, and a later burst would then never be backfilled.
 
 Unlike a rejection, this can be undone: in the allocation in which a condition fails, the frames return to their position. In `limit-low-import-makes-normal-stale` the others' `normal` is now stale for 0 s, and both
 reproductions of the hidden alarms raise 8 of 8.

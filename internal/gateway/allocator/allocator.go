@@ -142,6 +142,8 @@ type Allocator struct {
 	decision               uint16
 	changes                []change
 	lastFit                fittingDemand
+	// deferralStartTime is overloadMemory after the last lasting overload.
+	deferralStartTime time.Duration
 	// sourceDelays filters the mean lan.LaneReport.SourceDelay of each priority.
 	sourceDelays [schema.PriorityCount]capacity.WindowedMinimum
 }

@@ -8,6 +8,6 @@
 
 **Fix:** A lane of `normal` or `low` whose frames are late in any order [follows the others](../../decisions/late-frames.md#deferring-the-lane), while the site could backfill. The reproduction now has 0 s.
 
-**Tests:** `TestImportOfOneDeviceKeepsTheOthersFresh`, and `TestImportKeepsItsPositionInAnOverload` for the condition.
+**Tests:** `TestImportOfOneDeviceKeepsTheOthersFresh`, and for the conditions `TestImportKeepsItsPositionInAnOverload` and `TestBurstAfterTheStallOfAnOverloadingLaneKeepsItsPosition`.
 
 **Cost:** The importing lane is stale for longer, and more of its rows arrive as backfill.
