@@ -9,6 +9,7 @@ import (
 	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 func TestP2SecondLossDoesNotMakeHighStaleOnAFullLink(t *testing.T) {
@@ -293,4 +294,21 @@ func TestParityOfEveryPacketLeavesRoomForRetransmissions(t *testing.T) {
 			t.Errorf("the link of %d devices is stalled after %v", deviceCount, elapsed)
 		}
 	}
+}
+
+// Devices stay on an impaired gateway while the standby is disturbed.
+func TestTwoLostProbesDoNotDisturbAStandby(t *testing.T) {
+	t.Parallel()
+	isDisturbedBy := func(lossCount int) bool {
+		s := newTestSite(t, linkemu.Conditions{RateKbps: 4000, DelayMs: 300}, 1, 0)
+		s.run(15 * time.Second)
+		s.dropsPacket = func(int, []byte) bool {
+			lossCount--
+			return lossCount >= 0
+		}
+		s.run(5 * time.Second)
+		return s.cores[0].sender.IsDisturbed(s.now)
+	}
+	expect.Equal(t, "is disturbed by one loss", isDisturbedBy(1), false)
+	expect.Failure(t, isDisturbedBy(2), "two losses in a row count as an outage")
 }

@@ -49,7 +49,8 @@ of delay and 1% loss. Lag is the worst of any `high` stream.
 
 ## A standby's chance losses
 
-A standby sends a probe every 0.65 s, so two chance losses in a row look like an outage, which keeps the devices away for 10 s. In `TestDevicesLeaveAnImpairedGatewayOnce/throttled`, that fits seed 1099,
+A standby sends a probe every 0.65 s, so two chance losses in a row look like an outage, which keeps the devices away for 10 s. `TestTwoLostProbesDoNotDisturbAStandby` is the expected failure.
+In `TestDevicesLeaveAnImpairedGatewayOnce/throttled`, that fits seed 1099,
 which is blind for 8.8 s; the other seeds from 1000 to 1149 have at most 2.5 s. Waiting for a third loss was not tried, since the standby would then miss the short outages that it shares with the active gateway.
 
 ## From reading only
