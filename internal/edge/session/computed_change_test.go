@@ -1,7 +1,9 @@
 package session
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -93,5 +95,30 @@ func TestSlowPollIsNoPauseOfItsSource(t *testing.T) {
 		h.check(h.sender.WriteSampled(h.now, h.now, qualities, values))
 		h.sender.FlushComputed(h.now)
 		expect.Equal(t, "the quality after "+delay.String(), h.sender.getLatest(2).quality, expected)
+	}
+}
+
+// a and b are equal in each scan of 1 s, in which b follows by 100 ms. Scan 12 has a second sample of a.
+func TestExtraSampleSplitsNoLaterScan(t *testing.T) {
+	for _, extraMs := range []int64{3, 40, 150, 900} {
+		var samples []deliveredSample
+		var expected []string
+		for scan := range int64(30) {
+			timeMs, value := 1000*(scan+1), schema.Value(scan)
+			samples = append(samples, deliveredSample{inputSample{timeMs, 0, value, schema.Good}, timeMs},
+				deliveredSample{inputSample{timeMs + 100, 1, value, schema.Good}, timeMs + 100})
+			if scan == 12 {
+				samples = append(samples,
+					deliveredSample{inputSample{timeMs + extraMs, 0, value, schema.Good}, timeMs + extraMs})
+			} else if scan >= 17 {
+				expected = append(expected, fmt.Sprint(timeMs+100, " 0"))
+			}
+		}
+		h := newComputingHarness(t, "a - b")
+		h.deliverSamples(samples)
+		results := h.listComputed(0)
+		actual := fmt.Sprint(results[len(results)-len(expected):])
+		actual = strings.NewReplacer("good ", "", "held ", "").Replace(actual)
+		expect.Equal(t, fmt.Sprint("the results after an extra sample at ", extraMs), actual, fmt.Sprint(expected))
 	}
 }

@@ -114,7 +114,9 @@ type computedInput struct {
 	// intervalMs is the channel's Interval, and spacingMs that of its newest sample.
 	intervalMs, spacingMs int64
 	// minSpacingMs is the least recent spacing, or 0. For an input that reports changes, it tends to the source's scan.
+	// isSteady means that the last two spacings were within an eighth of each other.
 	minSpacingMs int64
+	isSteady     bool
 	// timeout limits the wait for an input that is in lockstep or late. It counts as late until lateUntil, and as
 	// arriving behind later samples of other inputs until disorderedUntil.
 	timeout, lateUntil, disorderedUntil time.Duration
@@ -131,6 +133,20 @@ type computedInput struct {
 	// maxQuality is Good if its sample in the present evaluation is final, Held if a late one can supersede it, and
 	// NoData if it must not be used.
 	maxQuality schema.Quality
+}
+
+// observeSpacing takes that of the next sample. Three steady ones show a cyclic input, whose shorter spacings were
+// those of extra samples.
+func (i *computedInput) observeSpacing(spacingMs int64) {
+	wasSteady := i.isSteady
+	i.isSteady, i.spacingMs = 8*getMagnitude(spacingMs-i.spacingMs) <= i.spacingMs, spacingMs
+	switch {
+	case spacingMs < minScanMs:
+	case i.minSpacingMs == 0 || wasSteady && i.isSteady:
+		i.minSpacingMs = spacingMs
+	default:
+		i.minSpacingMs = min(spacingMs, i.minSpacingMs+i.minSpacingMs/spacingRelaxationCount+1)
+	}
 }
 
 // isSettledAt reports whether no sample up to the end of scan can still arrive.

@@ -26,6 +26,8 @@ const (
 	maxRowDistanceMs = 1000
 	// spacingRelaxationCount is about the number of samples after which a short spacing no longer counts.
 	spacingRelaxationCount = 64
+	// minScanMs is the spacing below which two samples are a burst, which says nothing about the source's scan.
+	minScanMs = 10
 )
 
 // computedOutput forms the scans of one computed channel from its inputs' timestamps, in whatever order the inputs
@@ -84,12 +86,7 @@ func (o *computedOutput) addSample(position int, sample queuedSample) {
 	input := &o.inputs[position]
 	if errorMs := sample.spacingMs - input.spacingMs; sample.spacingMs > 0 {
 		sample.isRegular = input.spacingMs == 0 || 3*max(errorMs, -errorMs) <= input.spacingMs
-		input.spacingMs = sample.spacingMs
-		relaxedMs := input.minSpacingMs + input.minSpacingMs/spacingRelaxationCount + 1
-		if input.minSpacingMs == 0 {
-			relaxedMs = sample.spacingMs
-		}
-		input.minSpacingMs = min(sample.spacingMs, relaxedMs)
+		input.observeSpacing(sample.spacingMs)
 	}
 	sample.minSpacingMs = cmp.Or(input.minSpacingMs, math.MaxInt64)
 	if sample.TimeMs > o.newestMs {

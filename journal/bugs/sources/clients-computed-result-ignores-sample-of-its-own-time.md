@@ -19,4 +19,4 @@ with scans of 50 to 200 ms then had a wrong result. Holding every such result wo
 
 **Test:** `TestNoResultOfPunctualChangesContradictsTheOracle`, `TestSecondSampleWithinAScanDisputesItsResult`, `TestChangesThatAreAKnownSpacingApartAreSeparateScans`.
 
-**Cost:** More results are held: 519 of 3,375 in an import whose timestamps have a jitter of 0.6 s. After a burst, an input's samples join those of others only gradually again.
+**Cost:** More results are held: 519 of 3,375 in an import whose timestamps have a jitter of 0.6 s. The second rule had [a bug of its own](fixes6-one-extra-sample-splits-scans.md).
