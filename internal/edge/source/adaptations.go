@@ -13,6 +13,7 @@ import (
 	"twinsync.example/twinsync/internal/base/atomicfile"
 	"twinsync.example/twinsync/internal/edge/assembler"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/record"
 	"twinsync.example/twinsync/internal/schema/table"
 )
 
@@ -62,7 +63,10 @@ func (s *Source) loadAdaptations(directory string) error {
 	}
 	for index := range s.channels {
 		channel := &s.channels[index]
-		saved := file.Channels[channel.Name]
+		saved, isSaved := file.Channels[channel.Name]
+		if !isSaved {
+			channel.SourceUnit = s.findUnitBeforeRename(&file, channel)
+		}
 		if saved.Address != channel.Address {
 			continue
 		}
@@ -74,11 +78,23 @@ func (s *Source) loadAdaptations(directory string) error {
 			saved.migrate(s.tags.declaredIntervals[index])
 			channel.Interval = max(channel.Interval, s.tags.restoreTag(index, &saved))
 		}
-		if saved.Conversion == channel.FormatConversion() {
+		if isSaved && saved.Conversion == channel.FormatConversion() {
 			channel.SourceUnit = saved.SourceUnit
 		}
 	}
 	return nil
+}
+
+// findUnitBeforeRename returns the SourceUnit of a name that is no longer listed, with the address and the conversion
+// of channel, or "".
+func (s *Source) findUnitBeforeRename(file *adaptations, channel *record.Channel) string {
+	for name, saved := range file.Channels {
+		if saved.Address == channel.Address && saved.Conversion == channel.FormatConversion() &&
+			!slices.ContainsFunc(s.channels, func(listed record.Channel) bool { return listed.Name == name }) {
+			return saved.SourceUnit
+		}
+	}
+	return ""
 }
 
 // restoreTag applies saved unless the channel list overrides it, and returns the interval until the first subscription.

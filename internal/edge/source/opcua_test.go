@@ -203,3 +203,17 @@ func TestSourceUnitOutlastsARestartButNotANewScale(t *testing.T) {
 		expect.NoError(t, source.saveAdaptations(directory, source.listed))
 	}
 }
+
+func TestSourceUnitOutlastsARename(t *testing.T) {
+	directory := t.TempDir()
+	for _, run := range []struct {
+		name, node, unit string
+		isAccepted       bool
+	}{{"a", "p", "W", true}, {"b", "p", "kW", false}, {"c", "p", "W", true}, {"d", "q", "kW", true}} {
+		source, _ := newSource(t, Options{Settings: config.Source{URL: "opc.tcp://127.0.0.1"}},
+			",unit,scale,address\n"+run.name+",1,1,low,kW,0.001,ns=1;s="+run.node)
+		expect.NoError(t, source.loadAdaptations(directory))
+		expect.Equal(t, fmt.Sprintf("%+v", run), source.channels[0].CheckUnit(run.unit) == nil, run.isAccepted)
+		expect.NoError(t, source.saveAdaptations(directory, source.listed))
+	}
+}
