@@ -33,11 +33,10 @@ func (c *Core) requestFrames(now time.Duration) {
 	r.requestFrames(now, schedules, room-queued[schema.Normal]-queued[schema.Low], schema.Normal, schema.Low)
 }
 
-// measureQueues returns the bytes of each priority that wait for the link, without those of deferred lanes.
+// measureQueues returns the bytes of each priority that wait for the link.
 func (c *Core) measureQueues(now time.Duration) (queued [schema.PriorityCount]float64) {
 	for priority := range queued {
-		class := linkClasses[priority]
-		queued[priority] = float64(c.sender.GetBacklog(now, class) - c.sender.GetDeferredBacklog(class))
+		queued[priority] = float64(c.sender.GetBacklog(now, linkClasses[priority]))
 	}
 	// Control is served after High, so it delays only the other lanes.
 	queued[schema.Normal] += float64(c.sender.GetBacklog(now, link.Control))
@@ -59,12 +58,7 @@ func (c *Core) reallocate(now time.Duration) {
 	input.UnusedShare = c.tickMeter.unusedShare
 	input.IsMetered, input.ShoreLoad = c.sender.IsMetered(), c.sender.GetShoreLoad(now).Level
 	input.SavesBytes = input.IsMetered || c.isBackfillLimitedByLink()
-	input.AllowsBackfill = c.sender.AllowsBackfill() && c.sender.GetShoreLoad(now).BackfillShare > 0
-	for _, d := range c.devices {
-		d.measureBacklogs()
-	}
 	for priority := range input.Lanes {
-		input.Deferred[priority] = float64(c.sender.GetDeferredBacklog(linkClasses[priority]))
 		input.Lanes[priority] = input.Lanes[priority][:0]
 		sharedSize := c.sender.GetSharedSize(linkClasses[priority])
 		for _, d := range c.devices {
@@ -83,7 +77,6 @@ func (c *Core) reallocate(now time.Duration) {
 		for priority := range d.lanes {
 			d.lanes[priority].followAllocation()
 		}
-		d.deferFlows()
 	}
 	c.requester.roundRobin.updateLanes(c.devices, c.allocation.Schedules[schema.High])
 	c.sender.SetPolicy(send.Policy{

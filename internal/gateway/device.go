@@ -182,28 +182,6 @@ func (d *device) openSegment(now time.Duration, frame *lan.Frame) error {
 	return nil
 }
 
-// measureBacklogs sets the allocator.Lane.Backlog of each lane.
-func (d *device) measureBacklogs() {
-	for priority := range d.lanes {
-		item := &d.lanes[priority]
-		item.Backlog, item.IsDeferred = 0, item.IsDeferred && item.isAllocated()
-	}
-	for _, item := range d.segments {
-		if item.class < schema.PriorityCount {
-			d.lanes[item.class].Backlog += float64(item.flow.GetBacklog())
-		}
-	}
-}
-
-// deferFlows passes each lane's allocator.Lane.IsDeferred on to its segments.
-func (d *device) deferFlows() {
-	for _, item := range d.segments {
-		if item.class < schema.PriorityCount {
-			item.flow.SetDeferred(d.lanes[item.class].IsDeferred)
-		}
-	}
-}
-
 func (d *device) closeSegments() {
 	for _, item := range d.segments {
 		item.flow.Close()

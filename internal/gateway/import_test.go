@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -25,46 +24,15 @@ func (s *testSite) importRows(priority schema.Priority, size float64) {
 	importer.sendFrame(s.now, int(priority))
 }
 
-// measureOtherLags runs for duration, and returns the greatest lags of all devices but the first.
-func (s *testSite) measureOtherLags(duration time.Duration) (lags [schema.PriorityCount]time.Duration) {
-	for range duration / testRowPeriod {
-		s.run(testRowPeriod)
-		for _, d := range s.devices[1:] {
-			for priority := range lags {
-				lags[priority] = max(lags[priority], s.now-d.lanes[priority].shoreTime)
-			}
-		}
-	}
-	return lags
-}
-
+// The device writes 300 kB at once, which the link carries in 46 s.
 func TestImportOfOneDeviceKeepsTheOthersFresh(t *testing.T) {
-	for _, priority := range []schema.Priority{schema.Normal, schema.Low} {
-		for _, size := range []float64{70_000, 150_000, 300_000} {
-			t.Run(fmt.Sprint(priority, "/", size), func(t *testing.T) {
-				t.Parallel()
-				s := newImportSite(t)
-				s.importRows(priority, size)
-				for other, lag := range s.measureOtherLags(2 * time.Minute) {
-					if limit := schema.DefaultLagLimits()[other]; lag > limit {
-						t.Errorf("another %v lags by %v, expected at most %v", schema.Priority(other), lag, limit)
-					}
-				}
-				s.resetMeasurements()
-				s.run(10 * time.Second)
-				s.expectLag(priority, 1, 10*time.Second)
-				s.expectNominal()
-			})
-		}
-	}
-}
-
-func TestImportIntoHighKeepsTheOthersFresh(t *testing.T) {
 	t.Parallel()
 	s := newImportSite(t)
-	s.importRows(schema.High, 300_000)
-	lag := s.measureOtherLags(25 * time.Second)[schema.High]
-	expect.Failure(t, lag > 2*time.Second, "another device's high lags by %v, expected at most 2s", lag)
+	s.importRows(schema.Low, 300_000)
+	s.run(25 * time.Second)
+	s.expectLag(schema.High, 1, 2*time.Second)
+	lag := s.now - s.devices[1].lanes[schema.Normal].shoreTime
+	expect.Failure(t, lag > 10*time.Second, "another device's normal lags by %v, expected at most 10s", lag)
 }
 
 // A device gives up a frame after 30 s, and backfill does not run in an overload.
@@ -108,4 +76,16 @@ func TestBurstAfterTheStallOfAnOverloadingLaneKeepsItsPosition(t *testing.T) {
 	stalled.sendFrame(s.now, int(schema.Low))
 	s.run(29 * time.Second)
 	expect.Equal(t, "is saved", stalled.lanes[schema.Low].shoreTime >= burstTime, true)
+}
+
+func TestBurstThatStartsItsLanesOwnOverloadKeepsItsPosition(t *testing.T) {
+	t.Parallel()
+	s := newImportSite(t)
+	s.sampleBits = 3.5
+	s.run(20 * time.Second)
+	burstTime, storming := s.now, &s.devices[0].lanes[schema.Low]
+	s.importRows(schema.Low, 150_000)
+	storming.addedSize = 500
+	s.run(29 * time.Second)
+	expect.Equal(t, "is saved", storming.shoreTime >= burstTime, true)
 }

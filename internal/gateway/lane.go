@@ -24,8 +24,6 @@ const (
 	// laneRequested sends a frame as soon as it has a row.
 	laneRequested
 	laneShed
-	// laneDeferred is not requested until its queued frames have left.
-	laneDeferred
 )
 
 // lane is the gateway's view of one lane of one device.
@@ -78,7 +76,7 @@ func (l *lane) setState(state laneState) {
 		heap.Remove(queue, l.queueIndex)
 	case laneRequested:
 		*pendingBytes = max(*pendingBytes-l.requestedBytes, 0)
-	case laneInactive, laneEmpty, laneStarting, laneShed, laneDeferred:
+	case laneInactive, laneEmpty, laneStarting, laneShed:
 	}
 	l.state = state
 	if state == laneWaiting {
@@ -128,15 +126,13 @@ func (l *lane) handleFrame(now time.Duration, size int) {
 	}
 }
 
-// followAllocation ends laneStarting, and starts or ends laneShed and laneDeferred.
+// followAllocation ends laneStarting, and starts or ends laneShed.
 func (l *lane) followAllocation() {
 	switch {
 	case !l.isAllocated():
 	case l.Shed:
 		l.setState(laneShed)
-	case l.IsDeferred:
-		l.setState(laneDeferred)
-	case l.state == laneShed || l.state == laneStarting || l.state == laneDeferred:
+	case l.state == laneShed || l.state == laneStarting:
 		l.setState(laneWaiting)
 	}
 }

@@ -5,14 +5,14 @@ All data is simulated.
 ## The problem
 
 An encoded frame cannot be changed, and precedes all newer ones of its class. An import of 5,000 rows (`limit-low-import-makes-normal-stale`) put tens of seconds of
-the link into one lane's frames, and made the other devices stale for 11 to 29 s. A cut to a small backup leaves 20 s of it in the frames of all lanes.
+the link into one lane's frames, and made the other devices stale for 11 to 29 s. This is still open. A cut to a small backup leaves 20 s of it in the frames of all lanes.
 
 ## Options
 
 | Design | Verdict |
 | --- | --- |
 | A request limits the frame's bytes | Not built. It needs a new field, and misses devices of 0.5.0, a full buffer, and `high` while that sends each row at once. The device's estimate for exact channels is 0 before their first frames. The rest of the import would stay the oldest rows, which the order of deadlines serves first. |
-| A large frame waits in a queue of its own, behind all others | [Chosen](#deferring-the-lane), for `normal` and `low` on a site that can backfill. |
+| A large frame waits in a queue of its own, behind all others | [Built and removed](#deferring-the-lane). |
 | The gateway rejects the segment | Built in 35653c1e, narrowed in 8cae9aa4 and 090235e2, and removed by the commit "Stop abandoning late frames". It knows the real bytes and the real rate, and every released device already answers a rejection with its latest samples and backfill. |
 
 With it, the other devices were stale for 0 to 0.3 s in imports into `low` and `high`. But each version had a fault:
@@ -28,25 +28,19 @@ it would encode the rejected rows again from its spool, decimated. That was not 
 
 ## Deferring the lane
 
-The gateway drops nothing. A lane whose unsaved frames exceed what `high` leaves of the link within the lane's lag limit is stale in any order. Its frames move behind all
-others, no more are requested, and the allocator counts them only as a reason to shed. A device still leaves frames that are unsaved for 30 s to backfill, and
-deferral makes that more likely. It therefore needs a site that can backfill:
+632c2a83 and 5f47ae90 built this, and the commit "Stop deferring the frames of an import" removed it. The gateway dropped nothing. The frames of a `normal` or `low` lane that was late in any order moved behind
+all others, for as long as the site's demand before the import and that of the other lanes fit 90% of the link. Otherwise they returned to their position at once.
 
-- The link and shore allow backfill.
-- The site's nominal demand has fit 90% of the present rate within a lag limit before the import. That demand stands in for the lane's own, whose report is far too high for about 15 s.
-- The nominal demand of the other lanes still fits.
-- No overload of over 30 s has ended within 5 minutes. Its source may only have been stalled, and a later burst would then never be backfilled.
+The others' `normal` was then stale for 0 s in imports of 2,000 to 40,000 rows, and both earlier reproductions of hidden alarms raised 8 of 8. But the device leaves frames that are unsaved for 30 s to backfill,
+so a deferral is a rejection with a delay:
 
-Unlike a rejection, this can be undone: in the allocation in which a condition fails, the frames return to their position. In `limit-low-import-makes-normal-stale` the others' `normal` is now stale for 0 s, and both
-reproductions of the hidden alarms raise 8 of 8.
-
-| Not built | Why |
+| Version | Fault |
 | --- | --- |
-| Deferring only while the frames can still arrive within 30 s, or cannot in any order | By calculation, imports of about 12 to 30 s of the link would still make the others stale. |
-| Leaving a deferred lane out of the allocator | A lane that is too heavy for good would never be widened or shed. |
-| Deferring `high` | The device's other lanes depend on those frames, and share checksums with other devices. The device would also leave for the standby, and split the site. |
+| The demand before the burst stands in for the lane's own, whose report is far too high for about 15 s | A lane that overloads the link seems to fit while its source is stalled. |
+| No deferral within 5 minutes of an overload | [It hid trips](../bugs/link/fixes7-deferral-hides-alarms.md) when the lane's own storm began with the burst. |
 
-An overload that starts after the device has given up delays the alarms of those rows until backfill runs, as after an outage. Without deferral, the other devices' lanes were shed instead.
+No order at the gateway ends this bug safely. The link needs all of those 30 s for any burst of that size, and a larger one has first frames that arrive in time only if they go first. Deferring only while
+slack remains would be safe, but helps only bursts of about 10 to 15 s, and was not built. A fix needs a device that keeps the events of the rows that it gives up.
 
 ## A cut to a small backup
 

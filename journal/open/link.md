@@ -34,7 +34,7 @@ of delay and 1% loss. Lag is the worst of any `high` stream.
 | Test | Cause | Tried |
 | --- | --- | --- |
 | `TestRolloutOfAHighBoundBlindsNobodyOnALongRoundTrip` | A changed lane waits for shore to accept its list. | [Sending at once](../decisions/revisions.md#blind-time-of-a-changed-bound) got keyframes rejected, and was blind for as long. |
-| `TestImportIntoHighKeepsTheOthersFresh` | The frames of an import into `high` precede those of the other devices. So do those of any import on an overloaded site. | [Rejecting them](../decisions/late-frames.md) kept the others fresh, but hid alarms, and was undone. Deferring them is safe only for the other priorities, and where backfill runs. |
+| `TestImportOfOneDeviceKeepsTheOthersFresh` | An import's frames precede those of the other devices. | [Rejecting them, and later deferring them](../decisions/late-frames.md), kept the others fresh. Both hid alarms, and were undone. |
 | `TestHighIsWidenedUntilLowIsFreshOnANarrowLink` | With 150 model devices on 32 kbps, `normal` and `low` are fresh for 93 to 98% of the time, and lag by 11.5 s while some `high` lanes are nominal. The link carries less than the allocator plans. | [Three fixes](../bugs/link/narrow-link-never-repairs-low.md) raised that from 75%. What else the plan omits was not traced. |
 | `TestCutToASmallBackupKeepsNormalAndLowFresh` | Frames that were encoded for the primary link precede all newer ones. `normal` and `low` lag by 28 s, against under 10 s on a site that stays on the backup. | [New segments](../decisions/late-frames.md#a-cut-to-a-small-backup) gave 21.5 s. Their keyframes alone exceed what the link carries in time. |
 

@@ -40,8 +40,6 @@ type Lane struct {
 	// Report arrived at ReportTime.
 	Report     lan.LaneReport
 	ReportTime time.Duration
-	// Backlog is the bytes of the lane's unsaved frames while one of them waits for the link, and otherwise 0.
-	Backlog float64
 	// SentTime is when the newest row in a frame was written.
 	SentTime time.Duration
 
@@ -49,8 +47,6 @@ type Lane struct {
 	lan.Step
 	Reason   schema.Reason
 	Decision uint16
-	// IsDeferred means that the lane's frames follow those of all other lanes, and that no more are requested.
-	IsDeferred bool
 	// turnStart is when Shed last changed.
 	turnStart time.Duration
 	// leastStep is what Input.ShoreLoad needs of the lane.
@@ -75,8 +71,6 @@ type Input struct {
 	SavesBytes bool
 	// IsMetered means that bytes cost money, so High may wait longer for a packet to fill.
 	IsMetered bool
-	// AllowsBackfill means that backfill runs unless a lane is degraded.
-	AllowsBackfill bool
 	// ShoreLoad applies whatever the link can carry.
 	ShoreLoad link.LoadLevel
 	// TransitTime is the time from a request until its frame is saved. RepairTime includes the repair of a loss.
@@ -85,9 +79,8 @@ type Input struct {
 	QueueTime time.Duration
 	// AgeExcess is by how much the age that clients see exceeds the lag.
 	AgeExcess time.Duration
-	// Queued holds the encoded frames that wait for the link, lost ones included. Deferred holds those of deferred
-	// lanes instead.
-	Queued, Deferred [schema.PriorityCount]float64
+	// Queued holds the encoded frames that wait for the link, lost ones included.
+	Queued [schema.PriorityCount]float64
 	// SizeError is the share by which the latest frames of Normal and Low exceeded their reports, and HighSizeError
 	// that of High. Both can be negative.
 	SizeError, HighSizeError float64
@@ -141,9 +134,6 @@ type Allocator struct {
 	leaseTime, copyEndTime time.Duration
 	decision               uint16
 	changes                []change
-	lastFit                fittingDemand
-	// deferralStartTime is overloadMemory after the last lasting overload.
-	deferralStartTime time.Duration
 	// sourceDelays filters the mean lan.LaneReport.SourceDelay of each priority.
 	sourceDelays [schema.PriorityCount]capacity.WindowedMinimum
 }
@@ -183,9 +173,7 @@ func (a *Allocator) Allocate(now time.Duration, input *Input) Result {
 	if p.hasChanged {
 		a.decision++
 	}
-	result := p.buildResult()
-	p.deferLateLanes(result.NominalDemand)
-	return result
+	return p.buildResult()
 }
 
 func (p *plan) buildResult() Result {

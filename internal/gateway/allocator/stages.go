@@ -90,7 +90,7 @@ func (p *plan) isTriggered(item stage) bool {
 // A device sends a full buffer without a request, and those rows wait in the gateway's queue instead.
 func (p *plan) isOverdue(last schema.Priority) bool {
 	for priority, wait := range p.input.Waits[:last+1] {
-		if max(wait.Seconds(), (p.input.Queued[priority]+p.input.Deferred[priority])/p.rate) > p.deadlines[priority] {
+		if max(wait.Seconds(), p.input.Queued[priority]/p.rate) > p.deadlines[priority] {
 			return true
 		}
 	}

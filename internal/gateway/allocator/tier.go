@@ -87,9 +87,6 @@ func (p *plan) isBufferInUse() bool {
 	if p.input.Queued[schema.Normal]+p.input.Queued[schema.Low]+p.keyframeSize > p.rate*p.maxIntervals[schema.High] {
 		return true
 	}
-	if p.input.Deferred[schema.Normal]+p.input.Deferred[schema.Low] > 0 {
-		return true
-	}
 	if p.input.ShoreLoad > link.StageUseLagLimits.GetStart() {
 		return false // The rows wait on purpose, and High must keep its short frames and copies.
 	}

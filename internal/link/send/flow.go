@@ -46,7 +46,6 @@ type Flow struct {
 	forget func()
 	// isStopped is set by a rejection or by Close; the flow's queued messages are then dropped.
 	isStopped, isClosed bool
-	isDeferred          bool
 }
 
 type sentChunk struct {

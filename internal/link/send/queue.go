@@ -92,11 +92,7 @@ func (q *classQueue) addFlow(handler FlowHandler, announcedSerials [link.FeedCou
 }
 
 func (q *classQueue) pushMessage(message queuedMessage) {
-	index := len(q.messages)
-	if !message.flow.isDeferred {
-		index = q.findFirstDeferred()
-	}
-	q.messages = slices.Insert(q.messages, index, message)
+	q.messages = append(q.messages, message)
 	q.queuedBytes += message.getSize()
 }
 

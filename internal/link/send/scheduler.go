@@ -191,7 +191,7 @@ func (s *Sender) orderClasses(now time.Duration) [link.ClassCount]link.Class {
 	if s.session.isControlFirst || s.hasStarvedRegistration(now) {
 		order[0], order[1] = order[1], order[0]
 	}
-	if queues[link.Low].getUrgency(now) > queues[link.Normal].getUrgency(now) {
+	if queues[link.Low].getWait(now) > queues[link.Normal].getWait(now) {
 		order[2], order[3] = order[3], order[2]
 	}
 	return order
