@@ -159,6 +159,10 @@ func TestMQTTParkGivesOneListAndAMapping(t *testing.T) {
 			[][2]string{{"park/NAME", `{"seq": 4, "vals": [{"id": "wind", "ts": TIME, "val": NUMBER}]}`}},
 			"park/{device} map[]", "\nwind|+|wind|park/{device}",
 		},
+		"a serial number beside a name": {
+			[][2]string{{"park/all", `{"ts": TIME, "turbine": "NAME", "serial": "7NAME", "wind": NUMBER}`}},
+			" map[turbine:{device}]", "\nwind|+|wind|park/all",
+		},
 		"an identity field": {
 			[][2]string{{"park/all", `{"ts": TIME, "turbine": "NAME", "wind": NUMBER}`}},
 			" map[turbine:{device}]", "\nwind|+|wind|park/all",

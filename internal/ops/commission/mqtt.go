@@ -34,11 +34,11 @@ func discoverMessages(
 		}
 		tags = append(tags, newTag(path, map[string]string{"address": t.Address, "topic": t.Topic, "unit": t.Unit}))
 	}
-	valuesByField := listIdentityValues(found)
-	if err := checkNumericIdentities(valuesByField, options); err != nil {
+	field, names := findIdentity(listIdentityValues(found), options.Device)
+	if err := checkNumericIdentity(field, names, options); err != nil {
 		return nil, nil, err
 	}
-	if field, names := findIdentity(valuesByField, options.Device); field != "" && !options.IsOneDevice {
+	if field != "" && !options.IsOneDevice {
 		proposed.Filter = map[string]string{field: config.DevicePlaceholder}
 		maps.Copy(proposed.Filter, options.Source.Filter)
 		devices = names
@@ -76,20 +76,16 @@ func listIdentityValues(tags []source.TopicTag) map[string][]string {
 
 var numberPrefix = regexp.MustCompile(`^[-+]?\d`)
 
-// checkNumericIdentities refuses a field whose values can as well number messages or repeat a reading, unless its name
+// checkNumericIdentity refuses a field whose values can as well number messages or repeat a reading, unless its name
 // or options show that it names machines.
-func checkNumericIdentities(valuesByField map[string][]string, options *Options) error {
-	for _, name := range slices.Sorted(maps.Keys(valuesByField)) {
-		values := valuesByField[name]
-		if !record.IsMachineName(name) && slices.ContainsFunc(values, numberPrefix.MatchString) &&
-			!slices.Contains(options.Source.Mapping[table.RoleIdentity], name) &&
-			!slices.Contains(values, options.Device) {
-			return fmt.Errorf("the field %q has %d values, such as %q and %q; if they name machines, add it to "+
-				"mapping.identity, and otherwise to mapping.ignore, as in --set 'mapping: {ignore: [%[1]q]}'",
-				name, len(values), values[0], values[1])
-		}
+func checkNumericIdentity(field string, values []string, options *Options) error {
+	if record.IsMachineName(field) || !slices.ContainsFunc(values, numberPrefix.MatchString) ||
+		slices.Contains(options.Source.Mapping[table.RoleIdentity], field) || options.Device != "" {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("the field %q has %d values, such as %q and %q; if they name machines, add it to "+
+		"mapping.identity, and otherwise to mapping.ignore, as in --set 'mapping: {ignore: [%[1]q]}'",
+		field, len(values), values[0], values[1])
 }
 
 // findIdentity returns one of the fields, and its values. It prefers one that is named after a machine, and then the

@@ -24,7 +24,7 @@ func TestNumbersNameMachinesOnlyIfTheFieldsNameOrAnOptionSaysSo(t *testing.T) {
 		"a declared identity": {"id", []string{"1", "2"}, declared, false},
 		"a selected device":   {"id", []string{"1", "2"}, Options{Device: "2"}, false},
 	} {
-		err := checkNumericIdentities(map[string][]string{test.field: test.values}, &test.options)
+		err := checkNumericIdentity(test.field, test.values, &test.options)
 		expect.Equal(t, name, err != nil && strings.Contains(err.Error(), "mapping.ignore"), test.isRefused)
 	}
 }

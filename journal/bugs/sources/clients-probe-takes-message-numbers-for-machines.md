@@ -8,6 +8,7 @@
 | `clients-init-refuses-list-of-probe` | Without `--source`, two topics with one field name were a duplicate address. | The list was checked for standard input. | The error and the manual name `--source`. |
 
 A counter that wraps and machines that publish in turn send the same messages, so `probe` does not guess. Machines that only an integer `id` names now need `--set` once.
+The first fix asked about every such field, and so refused a serial number beside a turbine's name (`fixes6-probe-refuses-turbine-with-serial`). It now asks only about the chosen one.
 
 `probe` proposes the role `fault` for a turbine's own `fault_code`, as for a logger's. Only the reader of the proposal can tell them apart, and the readings are then flagged, never wrong.
 
