@@ -53,7 +53,9 @@ func (s *Sender) setComputedChannels() {
 	if s.reportError(err); err != nil {
 		program = &expression.Program{}
 	} else if previous.program != nil {
-		program.InheritWindows(previous.program)
+		for _, channel := range program.InheritWindows(previous.program) {
+			s.getLatest(channel).validity = contradictedInput // Its readers must wait for a result of the new list.
+		}
 	}
 	s.computed = computedChannels{
 		program: program, outputs: newComputedOutputs(program, channels),

@@ -12,6 +12,7 @@ import (
 
 	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/expression"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -369,4 +370,27 @@ func TestDecidedResultCountsForItsReaderWhileAnInputIsSilent(t *testing.T) {
 	latest := h.sender.getLatest(4)
 	expect.Equal(t, "the latest result", fmt.Sprint(latest.timeMs-epochMs, latest.quality, latest.value.Float()),
 		"9100 good 1")
+}
+
+func TestEditOfAnInnerExpressionEndsTheResultsThatDependOnIt(t *testing.T) {
+	h := newComputingHarness(t, "b * 1", "c0 + 5", "c1 - a")
+	channels := slices.Clone(h.sender.spool.Schema().Channels)
+	channels[1].Interval = 10 * time.Minute
+	h.start(expect.Must(expression.Compile(channels)).CompleteChannels())
+	writeScans := func(samples ...inputSample) {
+		for _, sample := range samples {
+			h.check(h.writeScan(sample))
+			h.sender.FlushComputed(h.now)
+		}
+	}
+	writeScans(inputSample{timeMs: 100, channel: 1, value: 1}, inputSample{timeMs: 1000, value: 5})
+	expect.Equal(t, "the result before the edit", h.sender.getLatest(4).value.Float(), 1)
+
+	channels = slices.Clone(h.sender.spool.Schema().Channels)
+	channels[2].Expression = "b * 10"
+	h.sender.SetSchema(h.now, expect.Must(schema.New(channels)))
+	writeScans(inputSample{timeMs: 2000, value: 5})
+	expect.Equal(t, "the quality after the edit", h.sender.getLatest(4).quality, schema.NoData)
+	writeScans(inputSample{timeMs: 3000, channel: 1, value: 1}, inputSample{timeMs: 4000, value: 5})
+	expect.Equal(t, "the result of the new expression", h.sender.getLatest(4).value.Float(), 10)
 }

@@ -317,6 +317,9 @@ func (o *computedOutput) limitSources(startMs int64, view sampleView) {
 	for position := range o.sources {
 		source := &o.sources[position]
 		sample, result := &view[source.channel], source.findSample(startMs)
+		if result.isOutdated && !result.isRepeated {
+			sample.Quality = schema.NoData
+		}
 		for _, channel := range o.sourceInputs[position] {
 			index, _ := slices.BinarySearch(o.Inputs, channel)
 			if input := &o.inputs[index]; result.isRestored && sample.TimeMs < view[channel].TimeMs {

@@ -14,7 +14,7 @@ const (
 	validInput inputValidity = iota
 	// unconfirmedInput can be followed by a sample that the source has lost. A repeat of it makes it valid again.
 	unconfirmedInput
-	// contradictedInput is followed by a skipped sample with another value.
+	// contradictedInput is followed by a skipped sample with another value, or is the result of a former definition.
 	contradictedInput
 )
 

@@ -128,8 +128,9 @@ func (p *Program) CompleteChannels() []schema.Channel {
 	return channels
 }
 
-// InheritWindows continues the rates and means of those channels of previous whose results mean the same in p.
-func (p *Program) InheritWindows(previous *Program) {
+// InheritWindows continues the rates and means of those channels of previous whose results mean the same in p. It
+// returns the indexes of the other computed channels.
+func (p *Program) InheritWindows(previous *Program) (redefined []int) {
 	formerByName := map[string]*Output{}
 	for _, former := range previous.Outputs {
 		formerByName[former.definition.Name] = former
@@ -137,6 +138,7 @@ func (p *Program) InheritWindows(previous *Program) {
 	for _, output := range p.Outputs {
 		former := formerByName[output.definition.Name]
 		if former == nil || !slices.Equal(p.describeMeaning(output), previous.describeMeaning(former)) {
+			redefined = append(redefined, output.Channel)
 			continue
 		}
 		for index, w := range output.windows {
@@ -145,6 +147,7 @@ func (p *Program) InheritWindows(previous *Program) {
 			*w = *inherited
 		}
 	}
+	return redefined
 }
 
 func (p *Program) describeMeaning(output *Output) (texts []string) {
