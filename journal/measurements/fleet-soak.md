@@ -1,6 +1,6 @@
 # One hour of the fleet with faults
 
-All data is simulated.
+All data is simulated. [The second hour](#the-second-hour) is of the present release.
 
 ## Result
 
@@ -65,3 +65,33 @@ The checker was [corrected later](../bugs/operations/bench-reports-right-values.
 
 **The question.** Shore now degrades by priority, and `bench`'s truth is corrected. Does an hour of the whole fleet with faults keep `high` fresh for 99.9%, with no report of a
 wrong value? One machine cannot answer it: the twins need 24 cores and the harness about 22.
+
+**Method.** One run of b21284bf with seed 52, on the same kind of machines, with the same sites and readers. The faults are a little fewer and milder: no power loss, clock step or
+full disk of a twin. The hypervisor withheld 0.1 to 0.3 cores of each twin on average, and at most 1.7 over 30 s, which is less than in the first hour. So the two are no strict comparison.
+
+| Faults | What |
+| --- | --- |
+| Twins, 20 | Eight kills of 5 to 38 s, two stops, three pauses of up to 20 s, a wiped disk, a disk slowed to 20 operations a second, three partitions (a zone, the readers' twin, one direction), and two gray links |
+| Regions, 3 | 60 sites lose their links for 40, 120 and 40 s. A twin is killed during each. |
+| Sites, 126 | One every 28 s, of the same 18 kinds, on sites of at most 100 devices |
+
+| Target | Measured |
+| --- | --- |
+| Every value right | 9.54 billion of history and 16.9 billion live ones, with no report. 2,818 unsaved readings were on device disks that faults replaced. All six parts exited with status 0. |
+| `high` fresh for 99.9% | 99.74, 99.80, 99.89, 99.91, 99.92 and 99.93% by part: **missed**, with a mean of 99.87% |
+| 99.5% on every site | 299 of 300. The worst has 99.46%, and the median 99.92%. The longest blind time is 6.1 s. |
+| Flat memory and files | 6.8 to 8.0 GB throughout, with a peak of 8.7. Descriptors are at 360 to 870, and 2,400 after a partition. |
+
+None of 55 million point reads failed; their p99 was 91 to 133 ms. All replicas were ready 12 to 25 s after a restart, 12, 16 and 25 s after the kills of 38 s, and 45 s after the wipe.
+
+**What stands in the way.** This counts the seconds in which a site had a stale `high` stream, without its own faults.
+
+| Share | When |
+| --- | --- |
+| 17% | The 50 s after a twin's disk was wiped, while it copied 300 sites |
+| 14% | The 50 s from a twin's pause of 12 s. The machine with the longest blind times lost 4 cores then, and its devices wrote up to 5.3 s late. |
+| 6% | A kill during a regional outage |
+| 63% | Spread over the rest of the hour, at most 5% in any 50 s |
+
+The two parts under 99.85% are those whose simulated devices wrote over 3 s late, which counts as lag. The median site has 99.94% on LTE, 99.90% at 300 ms and 99.87% on VSAT, where
+[a repair](where-time-goes-fleet.md#the-table) takes a tag of 1 Hz past 2 s.

@@ -88,4 +88,4 @@ devices that wrote 1.4 and 2.1 s late, on machines with up to 6.9 busy cores. Th
 | 99% at 1.5 times the load, in every run | Two runs of three have it, as a mean of the parts. With seed 26, most stale periods are in the first 10 s, when every lane sends a keyframe. The third run had more cores withheld. |
 | 99% at twice the load | With `normal` and `low` shed, a twin still has [63% of its work](../decisions/shore-overload.md#what-a-lane-costs): `high`, readers, Raft and the link. Half of the cores do not cover that and the keyframes of the start. Only refusing live readers or decimating tags of 1 Hz would, and both make fresh values unavailable. |
 | 20 large sites with a p99 of 550 ms | `Apply` takes [0.18 cores per site](apply-cpu.md#what-stands-in-the-way), so the twins degrade lanes, and the level only rises once entries wait. The run also had 40 ms between twins, which the earlier one lacked. |
-| 99.9% in an hour of faults | The hour was not run again. The short runs have 99.5 to 99.95%. |
+| 99.9% in an hour of faults | [The hour](fleet-soak.md#the-second-hour) has 99.87%. A twin's rebuild, late simulated devices and repairs on VSAT take the rest. |
