@@ -839,3 +839,14 @@ names do not compile that way, and were not checked.
 | d5cd2dac | `TestFirstSampleOfAReplacedSpoolFollowsAnInterruption` passed without the fix. It lacked the capability, and its restart was a further replaced spool. | It now fails without the fix, and passes with it. |
 | bbf50424 | It changes when a request of `high` is delayed, and added no test. | `TestParityOfANarrowLinkLeavesNormalFresh` now fails without it. |
 | c84de0d8 | It holds no former value of an OPC UA tag that waits for a check, and has no test. | 44037aa6 adds a test of each of its three parts. |
+
+## The link's changes after b21284bf
+
+A model that wrote none of these changes reviewed the difference of every test in `internal/gateway` and `internal/link` up to e3df25f7. No limit, seed or workload has changed.
+
+| Commit | Change | Was the old test wrong? | Review |
+| --- | --- | --- | --- |
+| 48f31fb1 | The expected failure of a standby's redials must pass. | No. | Stricter: it has the same set-up, and needs exactly one permit. It fails with three if redials take no turn. |
+| 04a39e23 | `TestTakeoverAfterAnOutagePaysForTheOtherHandshakes`, new in 48f31fb1, is replaced by a test of the reserve after an outage. | No, but the mechanism that it tested is removed. | The new one limits the bytes of a window, and fails with the reserve disabled. Unlike the old one, it has no second gateway and no takeover, and calls `ReserveForRedials` itself. So it does not cover the call in `gateway/replica.go`. |
+| 632c2a83, e3df25f7 | The test of an import moves to another file, has to pass, and is an expected failure again. It and the test of a large frame share a helper. | No. | As strict as before: the link, the sizes, the duration and both assertions are the same. |
+| cf8e7055, 27ffb0d8, e87dade8 | Tests of the budget and three fixtures follow new signatures, or share a helper. | No. | As strict, by reading. The change of the day moves from `AssumeUsage` into the test's argument, and the new test of a wrong wall clock covers it at a start. |
