@@ -43,9 +43,13 @@ failed `TestFalseResultDoesNotEndTheWaitOfEarlierOnes`. Both need a held result 
 | Fresh failure | What is known |
 | --- | --- |
 | Seed 14200024 of the clean stops: a device's last row never becomes live | The device crashes before it has learned of a restore, and writes for 0.4 s more. Those rows lie within the crash's margin below the as-of floor, so P4 keeps them from being live. The values are stale. The checker allows that only for rows that were refused. |
-| Seed 14400620 of the alarms: a right timestamp is refused below the as-of floor | All twins' clocks are ten years behind at a recovery, and cluster time steps back again at a later restart of a twin. By the logs and the code, a device that starts then takes that step for the recovery's, and adds the floor's margin of 2 s. The value is stale for that long. Nothing tells the device in which epoch time was set back, and a lower floor would risk P4. Seeds 15002002, 15002018 and 15003011 end with the same refusal. |
+| Seed 14400620 of the alarms: a right timestamp is refused below the as-of floor | All twins' clocks are ten years behind at a recovery, and cluster time steps back again at a later restart of a twin. By the logs and the code, a device that starts then takes that step for the recovery's, and adds the floor's margin of 2 s. The value is stale for that long. Nothing tells the device in which epoch time was set back, and a lower floor would risk P4. Seeds 15002002 of the clocks ahead, 15002018 of the slow clocks, 15005072 of the backup link, and 15003011, 15005002 and 15006001 of a replica's old disk end with the same refusal, and are not traced. |
 | Seeds 15000000 and 15005019 of the slow lanes: a destroyed reading precedes its gap | A start's first scan has a slow channel's sample, and a rollback takes the next, half an interval later. The gap of a crash starts one interval after the last sample. Starting it at once would take that sample's whole weight at every crash, since shore has no later time for the lane. |
 | One of 350 runs with three copies of a disk: a reading has two samples | A start's first rows have estimated times on one copy, and measured ones on another. Shore drops a repeated estimate, but keeps one that came first, with its mark. The checker reports it only if both times are equal. Dropping an estimated sample that agrees with another one would also drop readings of a run that overlaps it, and a measured row has no index to match. |
+| Seeds 15006013 of the fades, 15006002 of the alarms across reconfiguration, 15004014 of P2, 15004072 of decimation and 15005064 of the backup link: no live row for over 10 s after the last fault | The values are stale. They follow a restart with a wrong clock in an outage. In the first, the gateway finds an MTU black hole only 10 s after the fade. The others are not traced, and no fix was tried. |
+| Seed 15006000 of the clocks ahead: a device's last row never becomes live | It has the symptom of seed 14200024, and is not traced. |
+| Seed 15005002 of the slow clocks: an as-of time moves back by 1.8 s | By its scenario it has no witness. All twins recover with clocks 60 s behind, both gateways have restarted since the twins last ran, every device's disk is rolled back, and their clocks are 45 s ahead. |
+| Seed 15006006 of sealing: a window at the horizon is 50 ms less complete than its history | The sample that held at the horizon has expired, and the next is 50 ms later. History has no gap there, and the window does not count that time. No fix was tried, since the window errs on the safe side. |
 | Seed 15003014 of the clocks ahead: destroyed rows are in no gap | Cluster time stepped back, so their times lie between regular samples of the earlier run. A gap there would cut samples that lack nothing. |
 | Seeds 15004129 and 15006083 of the alarms, and 16000061 of the power losses: a real loss is uncertain | In the first two, the samples around the lost row are less than an interval apart, so none was due. The third is not traced. |
 | `audit -seed 6`, with 16 lossy devices: silent devices have no alarm | The check excuses the time after a `link` alarm by the final journal. In seed 6 all twins were wiped later, which erased that evidence. |

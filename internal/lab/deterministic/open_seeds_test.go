@@ -43,6 +43,29 @@ func TestDestroyedReadingBeforeItsChannelWasDueIsInAGap(t *testing.T) {
 	expectOnlyViolations(t, newSlowLaneOptions(15000000), "has neither a sample nor a gap")
 }
 
+// Cluster time steps back, and a wipe destroys rows whose times lie between the samples of the run before.
+func TestDestroyedRowsAmongTheSamplesOfAnotherRunAreInAGap(t *testing.T) {
+	t.Parallel()
+	expectOnlyViolations(t, newCombinationOptions(15003014, 9, addClocksAhead), "has neither a sample nor a gap")
+}
+
+// After a step of the clock, the damaged row is 1 ms from its neighbours.
+func TestDamagedRowBetweenCloseSamplesIsACertainLoss(t *testing.T) {
+	t.Parallel()
+	expectOnlyViolations(t, newAlarmOptions(15004129, addDeviceActions), "Reason:lost IsUncertain:true")
+}
+
+// The window starts at the horizon, 50 ms before the first sample that is retained.
+func TestWindowAtTheHorizonIsAsCompleteAsItsHistory(t *testing.T) {
+	t.Parallel()
+	expectOnlyViolations(t, newCombinationOptions(15006006, 49, addSealingAndExpiry), "but its history gives")
+}
+
+func TestDeviceIsLiveWithinTenSecondsOfTheLastFault(t *testing.T) {
+	t.Parallel()
+	expectOnlyViolations(t, newCombinationOptions(15006013, 14, addFade), "P2: ")
+}
+
 // A start never learns cluster time on one copy of the disk, and does on another. Both send its first rows.
 func TestRowWithAnEstimatedTimeIsStoredOnceAfterAnotherCopyHasMeasuredIt(t *testing.T) {
 	t.Parallel()

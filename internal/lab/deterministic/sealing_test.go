@@ -28,19 +28,7 @@ func TestSealingAndExpiryUnderRandomFaults(t *testing.T) {
 		seed := *firstSeed + offset
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			options := newCombinationOptions(seed, 49, func(random *rand.Rand, options *Options) {
-				options.PartitionLength = time.Duration(1+random.IntN(4)) * time.Second
-				addEvents(options, workload.Event{
-					AtS: workload.Seconds(20 + 7*random.Float64()), Action: workload.ActionWipe,
-					Target: workload.TargetStandbyReplica, ForS: new(workload.Seconds(random.Float64())),
-				})
-				if seed%2 == 0 {
-					options.InitialTime = history.RollupLength - randomDuration*3/2
-					options.Retention = time.Duration(1+random.IntN(5)) * time.Second
-				} else {
-					addDeviceActions(options)
-				}
-			})
+			options := newCombinationOptions(seed, 49, addSealingAndExpiry)
 			result, err := runStressed(t.Context(), options)
 			expect.NoError(t, err)
 			mutex.Lock()
@@ -50,6 +38,20 @@ func TestSealingAndExpiryUnderRandomFaults(t *testing.T) {
 			total.Fetched += result.Sealing.Fetched
 			total.WrittenRollups += result.Sealing.WrittenRollups
 		})
+	}
+}
+
+func addSealingAndExpiry(random *rand.Rand, options *Options) {
+	options.PartitionLength = time.Duration(1+random.IntN(4)) * time.Second
+	addEvents(options, workload.Event{
+		AtS: workload.Seconds(20 + 7*random.Float64()), Action: workload.ActionWipe,
+		Target: workload.TargetStandbyReplica, ForS: new(workload.Seconds(random.Float64())),
+	})
+	if options.Seed%2 == 0 {
+		options.InitialTime = history.RollupLength - randomDuration*3/2
+		options.Retention = time.Duration(1+random.IntN(5)) * time.Second
+	} else {
+		addDeviceActions(options)
 	}
 }
 
