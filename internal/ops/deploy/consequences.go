@@ -15,7 +15,16 @@ import (
 // listIrreversible describes each effect of the rendered plan that deletes data or revokes a secret,
 // other than the revocations that the caller asked for by name.
 func (r *renderer) listIrreversible() []string {
-	return slices.Concat(r.listSiteLosses(), r.listRetentionLosses(), r.listSpoolLosses(), r.listRevocations())
+	return slices.Concat(r.listSiteLosses(), r.listRetentionLosses(), r.listSpoolLosses(), r.listRevocations(),
+		r.listActivations())
+}
+
+// listActivations describes the end of hold_capabilities by an undo or an overwrite, in which no edit has asked for it.
+func (r *renderer) listActivations() []string {
+	if r.earlierPlan == 0 || !r.previous.Topology.HoldsCapabilities || r.next.Topology.HoldsCapabilities {
+		return nil
+	}
+	return []string{"hold_capabilities ends, so upgraded sites activate their capabilities and refuse older releases"}
 }
 
 // listSiteLosses describes the sites that leave the plan, or whose quorum does.

@@ -105,3 +105,12 @@ func TestRemovalOfTwoUndrainedTwinsNeedsConfirmationWithAController(t *testing.T
 		expect.Equal(t, "has no effect to confirm", len(r.listSiteLosses()) == 0, isDrained)
 	}
 }
+
+func TestUndoAsksBeforeItEndsTheHoldOfCapabilities(t *testing.T) {
+	directory := expect.Must(createDeployment(t, channelList))
+	editFile(t, filepath.Join(directory, PlanName), "tokens:", "hold_capabilities: true\ntokens:")
+	undo := expect.Must(PrepareEarlier(directory, 1, applyRevision(directory), true))
+	expectText(t, strings.Join(undo.Irreversible, "\n"), "hold_capabilities ends")
+	editFile(t, filepath.Join(directory, PlanName), "hold_capabilities: true\n", "")
+	expect.Equal(t, "the count of an edit's questions", len(expect.Must(Prepare(directory, nil)).Irreversible), 0)
+}
