@@ -29,7 +29,7 @@ func (s *state) mergeGeneratedFiles(directory string, authority *pki.Authority) 
 	if applied, err := config.ReadRevision(filepath.Join(directory, revisionName), authority); err == nil {
 		var settings config.Twin
 		if config.DecodePart(applied, applied.Settings, &settings) == nil {
-			s.auditRetention = settings.AuditRetention
+			s.auditRetention, s.alarmRules = settings.AuditRetention, settings.AlarmRules
 		}
 	}
 	for _, file := range twins {
@@ -85,7 +85,7 @@ func (s *state) mergeTwin(settings *config.Twin) {
 		s.Retention, s.AlarmRetention = settings.Retention, settings.AlarmRetention
 		s.SiteRetentions, s.RollupRetention = settings.SiteRetentions, settings.RollupRetention
 	}
-	s.auditRetention = settings.AuditRetention
+	s.auditRetention, s.alarmRules = settings.AuditRetention, settings.AlarmRules
 	s.Retention = max(s.Retention, settings.Retention)
 	s.AlarmRetention = max(s.AlarmRetention, settings.AlarmRetention)
 }

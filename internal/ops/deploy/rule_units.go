@@ -11,7 +11,7 @@ import (
 )
 
 // The twins give a rule without a unit that of the first stream that it meets, whose device can still run an earlier
-// channel list. So the revision states the planned unit of each rule that any list could give another.
+// channel list. So the revision states the planned unit of each new condition that any list could give another.
 
 // channelUnits holds every unit that a channel has had, by the channel's name.
 type channelUnits map[string][]string
@@ -89,8 +89,14 @@ func (r *renderer) appendPlannedUnit(
 	unit := findCommonUnit(site, lists, compiled.Set.Pattern)
 	// checkAlarmRules refuses a threshold whose streams get another unit, unless an undo takes both back.
 	keptUnit := r.previous.AlarmUnits[getAlarmUnitKey(site, compiled)]
-	if unit == "" || keptUnit != "" && !schema.IsSameUnit(keptUnit, unit) && !r.isUndo ||
-		!getUnits().hasOtherUnit(compiled.Set.Pattern.Channel, unit) {
+	isUnitChanged := keptUnit != "" && !schema.IsSameUnit(keptUnit, unit)
+	if unit == "" || isUnitChanged && !r.isUndo || !getUnits().hasOtherUnit(compiled.Set.Pattern.Channel, unit) {
+		return
+	}
+	// Another text would be an edit, which restarts the delays of a rule that already has its unit.
+	if !isUnitChanged && slices.ContainsFunc(r.previous.alarmRules[site.Name], func(previous alarmrule.Rule) bool {
+		return previous.Name == rule.Name && previous.Condition == rule.Condition
+	}) {
 		return
 	}
 	completed := *rule

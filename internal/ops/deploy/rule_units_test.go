@@ -2,7 +2,9 @@ package deploy
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"twinsync.example/twinsync/internal/ops/config"
@@ -57,4 +59,18 @@ func TestOnlyAnUndoChangesTheUnitOfAThresholdThatStatesNone(t *testing.T) {
 	expect.NoError(t, undo.Write())
 	rotation := expect.Must(AdvanceRotation(directory, undo.Revision, nil, true)).Change
 	expect.Equal(t, "the conditions in a rotation", listConditions(t, rotation.Revision), []string{"oil > 338 K"})
+}
+
+func TestUneditedRuleKeepsItsTextWhenAnotherListHasAnotherUnit(t *testing.T) {
+	directory := expect.Must(createDeployment(t, listInKelvin))
+	addRules(t, directory, "{name: a, condition: oil > 338}")
+	applyRevision(directory)
+	otherList := strings.Replace(listInKelvin, ",K,", ",degF,", 1)
+	expect.NoError(t, os.WriteFile(filepath.Join(directory, archiveName, "other.csv"), []byte(otherList), 0o600))
+	editFile(t, filepath.Join(directory, PlanName), "338}", "338}, {name: b, condition: oil > 350}")
+	expected, inForce := []string{"oil > 338", "oil > 350 K"}, applyRevision(directory)
+	expect.Equal(t, "the conditions", listConditions(t, inForce), expected)
+	expect.Equal(t, "the revision of the next apply", applyRevision(directory).Number, inForce.Number)
+	rotation := expect.Must(AdvanceRotation(directory, inForce, nil, true)).Change
+	expect.Equal(t, "the conditions in a rotation", listConditions(t, rotation.Revision), expected)
 }

@@ -12,6 +12,7 @@ import (
 	"twinsync.example/twinsync/internal/edge/spool"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/schema/alarmrule"
 )
 
 const (
@@ -55,6 +56,8 @@ type state struct {
 	RollupRetention time.Duration            `yaml:"rollup_retention,omitempty"`
 	// auditRetention is that of the last applied revision, which is its only record, or 0 for the default.
 	auditRetention time.Duration
+	// alarmRules is config.Twin.AlarmRules of that revision.
+	alarmRules map[string][]alarmrule.Rule
 	// Spools maps a device's directory to its limits, if they are known.
 	Spools map[string]spoolLimits `yaml:"spools,omitempty"`
 	// TokenHashes maps a token's name to the hash of its secret.

@@ -7,15 +7,19 @@ a change of unit was refused.
 
 **Cause.** The twins take the rules before the devices take their lists, and gave the rule the unit of the list that was still registered. `apply` assumed the planned one.
 
-**Fix.** If any present or archived list has a selected channel in another unit, `apply` writes the planned unit into the revision's rule. That also covers
-offline devices, `--devices`, undos and restores, works with twins of 0.5.0, and repairs a rule that has the wrong unit already.
+**Fix.** If any present or archived list has a selected channel in another unit, `apply` writes the planned unit into a new or edited condition. That also covers
+offline devices, `--devices`, undos and restores, and works with twins of 0.5.0.
+
+**A regression.** At first, unedited rules were completed too. That is an edit, so adding a site with another unit restarted a delay on an unrelated site, and an excursion was
+never raised. A model-made test of this fix found it (`fixes8-other-site-restarts-delay`). A condition now stays as the previous revision has it
+(`TestUneditedRuleKeepsItsTextWhenAnotherListHasAnotherUnit`). A rule that has taken the wrong unit under 0.5.0 therefore needs its unit written into the plan.
 
 | Option | Why not |
 | --- | --- |
 | State the unit in every rule | The upgrade would edit every such rule, which restarts its delays. |
 | Record changed units in the directory's state | It would miss earlier changes, and 0.5.0 refuses unknown keys there. |
 
-**Cost.** Such a rule is edited once, and its condition shows the unit. `apply` reads the archived lists if a rule has no unit.
+**Cost.** Such a condition shows the unit. `apply` reads the archived lists if a rule has no unit.
 
 **Limit.** A rule that also selects a stream without a unit stays as it is, since a stated unit would exclude that stream. It can still take a former unit, and is then undetermined with `other_unit`.
 
