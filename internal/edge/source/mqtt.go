@@ -183,7 +183,7 @@ func (a *mqttAdapter) decodePersistentMessage(
 	}
 	a.lastHashes[message.Topic] = hashes
 	records, err := a.decodePayload(a.persistentDecoders, message)
-	setChannelFlags(a.hasQoS0, records, message.PacketID == 0)
+	a.noteQoS(records, message.PacketID == 0)
 	if lacksTime := a.skipUntimedSamples(records, true, writer); lacksTime && a.settings.RequiresTime() {
 		err = cmp.Or(err, errors.New("the message has no timestamp; add arrival to source.mapping.time"))
 	} else if lacksTime && a.binding == boundID {
@@ -221,7 +221,7 @@ func (a *mqttAdapter) decodeCleanMessage(
 	}
 	switch {
 	case isFresh:
-		setChannelFlags(a.hasLiveSample, records, true)
+		a.noteLiveSamples(records)
 	case !a.skipUntimedSamples(records, false, writer):
 	case message.Delay > maxMessageDelay:
 		writer.sink.AddSourceLosses(1)

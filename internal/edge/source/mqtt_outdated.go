@@ -42,11 +42,22 @@ func (a *mqttAdapter) skipLostSamples(hasQueue bool, w *rowWriter) {
 	}
 }
 
-// setChannelFlags sets the element of flags of each channel that has a sample in records.
-func setChannelFlags(flags []bool, records []record.Record, value bool) {
+// noteQoS takes a message of the persistent connection. A slow channel's QoS has to outlast a restart.
+func (a *mqttAdapter) noteQoS(records []record.Record, isQoS0 bool) {
 	for _, r := range records {
 		for _, sample := range r.Samples {
-			flags[sample.Channel] = value
+			if a.hasQoS0[sample.Channel] != isQoS0 && a.channels[sample.Channel].Interval > 0 {
+				a.hasUnsavedOrigins = true
+			}
+			a.hasQoS0[sample.Channel] = isQoS0
+		}
+	}
+}
+
+func (a *mqttAdapter) noteLiveSamples(records []record.Record) {
+	for _, r := range records {
+		for _, sample := range r.Samples {
+			a.hasLiveSample[sample.Channel] = true
 		}
 	}
 }

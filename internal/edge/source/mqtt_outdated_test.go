@@ -73,3 +73,17 @@ func TestRestartRepeatsTheSkippedSamplesThatNoSampleHasFollowed(t *testing.T) {
 		expect.Equal(t, "the skipped samples", r.skipped, expected)
 	}
 }
+
+func TestOutageAfterARestartLosesTheSamplesOfQoS0(t *testing.T) {
+	directory, settings := t.TempDir(), config.Source{Topic: "t1"}
+	b := startScriptedBroker(t, directory, settings, slowChannels)
+	for _, packetID := range []uint16{1, 0} {
+		payload := []byte(formatWind(int64(1-packetID), `"mode": 1`))
+		b.session.addMessages(b.session.persistent, mqtt.Message{Topic: "t1", Payload: payload, PacketID: packetID})
+		b.commit()
+	}
+	b = startScriptedBroker(t, directory, settings, slowChannels)
+	r := recordSkips(b)
+	b.session.skipLostSamples(true, b.session.scans.rowWriter)
+	expect.Equal(t, "the lost samples", r.skipped, []string{"1 absent"})
+}

@@ -37,6 +37,8 @@ type savedOrigins struct {
 	Channels map[string][]record.Origin `json:"channels"`
 	// Outdated is that of mqttAdapter.
 	Outdated map[string]outdatedSample `json:"outdated,omitempty"`
+	// QoS0Channels holds the names of the channels with an Interval and mqttAdapter.hasQoS0.
+	QoS0Channels []string `json:"qos0_channels,omitempty"`
 }
 
 func (a *mqttAdapter) getOriginKey(index int) string {
@@ -83,6 +85,7 @@ func (a *mqttAdapter) openState(writer *rowWriter) {
 	fmt.Fprintf(settings, "%#v %s", a.settings.Format, a.settings.Topic)
 	for index := range a.channels {
 		channel := &a.channels[index]
+		a.hasQoS0[index] = slices.Contains(saved.QoS0Channels, channel.Name)
 		fmt.Fprint(settings, a.getOriginKey(index), channel.FormatConversion())
 		// Another filter may select another machine.
 		origins := originsByLocation[removeChannelName(a.getOriginKey(index))]
@@ -108,6 +111,9 @@ func (a *mqttAdapter) encodeOrigins() []byte {
 	}
 	for index := range a.channels {
 		saved.Channels[a.getOriginKey(index)] = a.channels[index].Origins
+		if a.hasQoS0[index] && a.channels[index].Interval > 0 {
+			saved.QoS0Channels = append(saved.QoS0Channels, a.channels[index].Name)
+		}
 	}
 	text, _ := json.Marshal(saved) // It has only strings, integers and booleans.
 	return text
