@@ -850,3 +850,24 @@ A model that wrote none of these changes reviewed the difference of every test i
 | 04a39e23 | `TestTakeoverAfterAnOutagePaysForTheOtherHandshakes`, new in 48f31fb1, is replaced by a test of the reserve after an outage. | No, but the mechanism that it tested is removed. | The new one limits the bytes of a window, and fails with the reserve disabled. Unlike the old one, it has no second gateway and no takeover, and calls `ReserveForRedials` itself. So it does not cover the call in `gateway/replica.go`. |
 | 632c2a83, e3df25f7 | The test of an import moves to another file, has to pass, and is an expected failure again. It and the test of a large frame share a helper. | No. | As strict as before: the link, the sizes, the duration and both assertions are the same. |
 | cf8e7055, 27ffb0d8, e87dade8 | Tests of the budget and three fixtures follow new signatures, or share a helper. | No. | As strict, by reading. The change of the day moves from `AssumeUsage` into the test's argument, and the new test of a wrong wall clock covers it at a start. |
+
+## The other changes after b21284bf
+
+A model that wrote none of these changes read every removed line of a test or checker outside `internal/gateway` and `internal/link`, up to e00e3738.
+
+| Commit | Change | Was the old test wrong? | As strict? |
+| --- | --- | --- | --- |
+| 99b3fc6e | A lag is excused for 5 s from the start of a gateway's impairment. | Yes. It knew only the scenario's events, and the manual allows 3 s beyond the lag limit. | Yes, outside those 5 s. With devices that never leave a late gateway planted, seed 15003002 still fails P2. |
+| 99b3fc6e | A sample that describes readings of one time in several lanes counts for the lowest priority, not the last written. | Yes, by reading. | Equal in all other cases. In that one, either rule can pick the wrong lane, so an unannounced widening of the higher lane alone would pass. |
+| 7b675d8f | The alarm checker takes no lists between two readings whose lists are in reverse order. | Yes, it panicked. | Yes: the range is the same in every other case. |
+| 1c138140 | The audit counts a device's silence from the poll that lists it again. | Yes. A site that has lost the device cannot know its earlier silence. | Yes, by reading: a device that stays listed, or stays unlisted, is judged as before. |
+| acb3f76d | Seed 14400030 has to pass, and a clear's time must survive a snapshot from the version that stores it. | No. | Stricter |
+| d771d6dd, 675098e0, cbb81cf9, 775b1f27 | Seeds 14400162 and 14400301 and an expected failure of two edits have to pass. More seeds and off delays are added. | No. | Stricter. The set-ups that became functions draw the same values. |
+| 44037aa6 | A relay delays each direction by 200 ms instead of 100. | No. The round trip from which the tested check runs rose from 100 to 350 ms. | Yes: the test would otherwise miss that check. |
+| a646b266 | A result is expected to be `held` instead of `good`, with the same time and value. | No. The product's documented rule has changed. | As exact as before |
+| 22c83147 | Equal consecutive losses count once, since a slow channel has its own extent. | No. | The indexes and times are still exact. It would no longer notice a loss that is listed twice. |
+| b289a985 | A test of a rule without a unit, new since b21284bf, becomes an expected failure. | Yes. It asserted the bug. | Stricter |
+| 1ee23ee1, 3588df83, 17038feb, 97e1d6b7, 69bfee55, fa4aebc1, 2a00d07a | Set-ups move into functions, calls follow new signatures, lines are wrapped, or a comment is removed. | No. | Yes, by reading |
+
+The new tests of 31 commits ran with their product files at the parent. Those of 22 failed, and so did the tests of db26d099 and c96b43c9 without their fixes. Those of 84e24ef3 and b289a985 are expected failures. The other six need a fix's new names and were not checked.
+Tests that need another program or several processes did not run.
