@@ -13,7 +13,7 @@ import (
 // The twins give a rule without a unit that of the first stream that it meets, whose device can still run an earlier
 // channel list. So the revision states the planned unit of each new condition that any list could give another.
 
-// channelUnits holds every unit that a channel has had, by the channel's name.
+// channelUnits holds every unit that a channel has had, by the channel's name. That includes "" for none.
 type channelUnits map[string][]string
 
 // readChannelUnits returns the units in the lists of plan and in those at archivedPaths.
@@ -39,24 +39,23 @@ func readChannelUnits(plan *Plan, archivedPaths []string) channelUnits {
 
 func (u channelUnits) addRows(rows []table.ChannelRow) {
 	for _, row := range rows {
-		if row.Unit != "" && !slices.Contains(u[row.Name], row.Unit) {
+		if !slices.Contains(u[row.Name], row.Unit) {
 			u[row.Name] = append(u[row.Name], row.Unit)
 		}
 	}
 }
 
-// hasOtherUnit reports whether a channel that matches channels has had a unit other than unit.
-func (u channelUnits) hasOtherUnit(channels pattern.Glob, unit string) bool {
-	isOther := func(other string) bool { return !schema.IsSameUnit(other, unit) }
+// listUnits returns those of the channels that match channels.
+func (u channelUnits) listUnits(channels pattern.Glob) (matched []string) {
 	if channels.IsLiteral() {
-		return slices.ContainsFunc(u[string(channels)], isOther)
+		return u[string(channels)]
 	}
 	for name, units := range u {
-		if slices.ContainsFunc(units, isOther) && channels.Match(name) {
-			return true
+		if channels.Match(name) {
+			matched = append(matched, units...)
 		}
 	}
-	return false
+	return matched
 }
 
 // findCommonUnit returns the unit that every stream of site in streams has, or "". lists holds the channels of each
@@ -90,17 +89,24 @@ func (r *renderer) appendPlannedUnit(
 	// checkAlarmRules refuses a threshold whose streams get another unit, unless an undo takes both back.
 	keptUnit := r.previous.AlarmUnits[getAlarmUnitKey(site, compiled)]
 	isUnitChanged := keptUnit != "" && !schema.IsSameUnit(keptUnit, unit)
-	if unit == "" || isUnitChanged && !r.isUndo || !getUnits().hasOtherUnit(compiled.Set.Pattern.Channel, unit) {
+	if unit == "" || isUnitChanged && !r.isUndo {
 		return
 	}
-	// Another text would be an edit, which restarts the delays of a rule that already has its unit.
-	if !isUnitChanged && slices.ContainsFunc(r.previous.alarmRules[site.Name], func(previous alarmrule.Rule) bool {
-		return previous.Name == rule.Name && previous.Condition == rule.Condition
-	}) {
-		return
-	}
-	completed := *rule
+	completed, units := *rule, getUnits().listUnits(compiled.Set.Pattern.Channel)
 	completed.Condition += " " + unit
+	hadCondition := func(condition string) bool {
+		return slices.ContainsFunc(r.previous.alarmRules[site.Name], func(previous alarmrule.Rule) bool {
+			return previous.Name == rule.Name && previous.Condition == condition
+		})
+	}
+	switch {
+	case !slices.ContainsFunc(units, func(other string) bool { return other != "" && !schema.IsSameUnit(other, unit) }):
+		return
+	case isUnitChanged, hadCondition(completed.Condition):
+	// Another text is an edit, which restarts delays. A unit also excludes a device whose earlier list has none.
+	case hadCondition(rule.Condition), slices.Contains(units, ""):
+		return
+	}
 	// A condition cannot express every unit, such as one that starts with three digits.
 	if parsed, err := completed.Compile(); err == nil && parsed.Set.Unit == unit &&
 		parsed.Set.Pattern == compiled.Set.Pattern && parsed.Set.GetThreshold() == compiled.Set.GetThreshold() &&

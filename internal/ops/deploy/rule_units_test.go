@@ -74,3 +74,25 @@ func TestUneditedRuleKeepsItsTextWhenAnotherListHasAnotherUnit(t *testing.T) {
 	rotation := expect.Must(AdvanceRotation(directory, inForce, nil, true)).Change
 	expect.Equal(t, "the conditions in a rotation", listConditions(t, rotation.Revision), expected)
 }
+
+func TestNewConditionStatesNoUnitIfADeviceCanStillHaveNone(t *testing.T) {
+	directory := expect.Must(createDeployment(t, listInKelvin))
+	editFile(t, filepath.Join(directory, "channels.csv"), ",K,", ",degC,")
+	addRules(t, directory, "{name: a, condition: oil > 65}")
+	applyRevision(directory)
+	otherList := strings.Replace(listInKelvin, ",K,", ",,", 1)
+	expect.NoError(t, os.WriteFile(filepath.Join(directory, archiveName, "other.csv"), []byte(otherList), 0o600))
+	editFile(t, filepath.Join(directory, PlanName), "65}", "65}, {name: b, condition: oil > 70}")
+	expect.Equal(t, "the conditions", listConditions(t, applyRevision(directory)),
+		[]string{"oil > 65 degC", "oil > 70"})
+}
+
+func TestCompletedRuleIsNotEditedByAStreamWithoutAUnit(t *testing.T) {
+	directory := expect.Must(createDeployment(t, listInKelvin))
+	editFile(t, filepath.Join(directory, "channels.csv"), ",K,", ",degC,")
+	addRules(t, directory, "{name: a, condition: 'oil* > 65'}")
+	expect.Equal(t, "the conditions", listConditions(t, applyRevision(directory)), []string{"oil* > 65 degC"})
+	editFile(t, filepath.Join(directory, "channels.csv"), "spare", "oil_2")
+	condition := listConditions(t, applyRevision(directory))[0]
+	expect.Failure(t, condition == "oil* > 65", "the condition becomes %q, which restarts its delays", condition)
+}

@@ -21,6 +21,9 @@ never raised. A model-made test of this fix found it (`fixes8-other-site-restart
 
 **Cost.** Such a condition shows the unit. `apply` reads the archived lists if a rule has no unit.
 
-**Limit.** A rule that also selects a stream without a unit stays as it is, since a stated unit would exclude that stream. It can still take a former unit, and is then undetermined with `other_unit`.
+**Limit.** A new condition whose channel has no unit in some list stays as it is, since a stated unit would exclude that stream, as on a device that `--devices` holds back
+(`fixes8-added-unit-blinds-held-back-device`, a second regression; `TestNewConditionStatesNoUnitIfADeviceCanStillHaveNone`). It can still take a former unit, and is then undetermined with `other_unit`.
+A completed condition loses its unit when it comes to select such a stream, which restarts its delays once (`TestCompletedRuleIsNotEditedByAStreamWithoutAUnit`). Keeping
+the unit would leave that stream without an alarm for good.
 
 **Test.** `TestNewRuleStatesTheUnitIfAnEarlierListHasAnother`, `TestOnlyAnUndoChangesTheUnitOfAThresholdThatStatesNone`, `TestNewRuleThatAlsoSelectsAStreamWithoutAUnitGetsThePlannedOne`.
