@@ -97,3 +97,16 @@ A value is good only after a Read of its unit, and a round waits whole for that.
 
 The last was not kept: a jitter above 15 ms would void the check, which costs the whole round trip of the row before. Releasing confirmed values ahead of their round was not built.
 It is the path of a slow check, which splits scans and ends the held samples of each tag that waits.
+
+## A slow clock's queue after a crash
+
+A simulated controller's clock was 12 s behind, with `timestamps: server`, and the device was down three times for 10 s. Each cell is one run of a counter at 10 Hz.
+
+| Stop | Before [the fix](../bugs/sources/restart-misdates-queued-changes.md) | With it |
+| --- | --- | --- |
+| Clean | 301 readings 12 s early | None over 0.11 s off |
+| Crash | 329 readings up to 12 s early, 108 of them without `timeEstimated` | 306 readings up to 10.9 s late, all with `timeEstimated` |
+
+By reading, the server first repeats the unacknowledged changes in a complete response with a present time of publication. Its newest change is dated then, and
+no later one can precede it. Nothing in that response says that a queue follows. A fix would have to store the source clock's offset across processes, or hold back
+the first responses after a crash. Neither was built, and no test covers the late dating.

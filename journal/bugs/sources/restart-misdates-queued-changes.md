@@ -15,7 +15,7 @@ seconds, a counter fell in history at each restart.
 **What remains.**
 
 - After a crash, node-opcua sends the unacknowledged changes again without their first time of publication. If the timestamps do not date them either, no time
-  matches their stored copies. In three crashes with the slow clock, 11 readings were stored twice, up to 1.6 s late. With whole seconds, I tried the rule of a
+  matches their stored copies. In three crashes with the slow clock, 11 readings were stored twice, up to 1.6 s late, and [later after a longer downtime](../../open/sources.md#a-slow-clocks-queue-after-a-crash). With whole seconds, I tried the rule of a
   clean restart, which only moved the copies behind newer readings. Matching by value alone would drop a real return to a recent value.
 - The second script still finds right samples disputed, 5 to 12 against 6 to 8 before. In its histories they follow the restart: a change that is stamped 18.0 s arrives at 18.3 s, before
   the new session has learned that lateness. A source with true whole seconds sends the same, and there the held samples are wrong. So the dispute stays.
