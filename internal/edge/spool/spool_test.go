@@ -227,8 +227,11 @@ func TestLossAtTheEndOfTheLogStartsAfterTheLastIntactRow(t *testing.T) {
 		for _, lost := range s.ListUnreportedLosses() {
 			actual = append(actual, [4]int64{int64(lost.Start), int64(lost.GetRows().End), lost.MinMs, lost.MaxMs})
 		}
-		// The slow channel has an extent of its own.
-		expect.Equal(t, name+": indexes and times of the loss", slices.Compact(actual), expected)
+		if test.isSynced {
+			// The loss is certain for the fast channel, so the slow one has an extent of its own.
+			expected = append(expected, expected[0])
+		}
+		expect.Equal(t, name+": indexes and times of the loss", actual, expected)
 	}
 }
 
