@@ -35,7 +35,7 @@ because it expects that row up to 64 ms earlier than history has it. Another 200
 `TestRowsAreNeverNoDataAfterARestoreAndACleanRestart` keeps that check. Two more runs of the black-box checker, with 14 devices, restores and restarts only, had no such gap. One showed that the
 open gap after a slow channel's last sample can turn from uncertain to certain, which fits a crash that is more than a gap threshold before the present.
 
-Seen once on real processes, in a run that upgrades from 0.5.0 under faults: a rollup's completeness exceeded its history's by 249 ms. Only read, not reproduced: since 46ed03ee the
+Seen once on real processes, in a run that upgrades from 0.5.0 under faults: a rollup's completeness exceeded its history's by 249 ms. Only read, not reproduced: since 7fedfa7f the
 gap of a crash starts 1 ms after the last sample of a channel without an interval, instead of 250 ms. The fingerprint of its hole is unchanged, so a rollup that 0.5.0 has rebuilt or sealed
 stays valid. The gap before a late sample after a crash can be missing from such a rollup in the same way. Without an upgrade, 120 dense simulated runs without intervals had no such difference.
 A new fingerprint was not tried: it is stored in sealed files, and would invalidate rollups whose samples have expired.
