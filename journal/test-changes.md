@@ -853,7 +853,7 @@ A model that wrote none of these changes reviewed the difference of every test i
 
 ## The other changes after b21284bf
 
-A model that wrote none of these changes read every removed line of a test or checker outside `internal/gateway` and `internal/link`, up to e00e3738.
+A model that wrote none of these changes read every removed line of a test or checker outside `internal/gateway` and `internal/link`, up to 6e3198f2.
 
 | Commit | Change | Was the old test wrong? | As strict? |
 | --- | --- | --- | --- |
@@ -865,7 +865,7 @@ A model that wrote none of these changes read every removed line of a test or ch
 | d771d6dd, 675098e0, cbb81cf9, 775b1f27 | Seeds 14400162 and 14400301 and an expected failure of two edits have to pass. More seeds and off delays are added. | No. | Stricter. The set-ups that became functions draw the same values. |
 | 44037aa6 | A relay delays each direction by 200 ms instead of 100. | No. The round trip from which the tested check runs rose from 100 to 350 ms. | Yes: the test would otherwise miss that check. |
 | a646b266 | A result is expected to be `held` instead of `good`, with the same time and value. | No. The product's documented rule has changed. | As exact as before |
-| 22c83147 | Equal consecutive losses count once, since a slow channel has its own extent. | No. | The indexes and times are still exact. It would no longer notice a loss that is listed twice. |
+| 22c83147 | Equal consecutive losses count once, since a slow channel has its own extent. | No. | The indexes and times are still exact. It missed a loss that is listed twice, until fd7ed5a9 made the count exact again. |
 | b289a985 | A test of a rule without a unit, new since b21284bf, becomes an expected failure. | Yes. It asserted the bug. | Stricter |
 | 1ee23ee1, 3588df83, 17038feb, 97e1d6b7, 69bfee55, fa4aebc1, 2a00d07a | Set-ups move into functions, calls follow new signatures, lines are wrapped, or a comment is removed. | No. | Yes, by reading |
 
