@@ -40,7 +40,7 @@ An independent, model-made check of a record against 89 promises left these, eac
 
 | Report | State |
 | --- | --- |
-| During a rolling upgrade, `GetHistory` differed between two twins, from the end of an uncertain gap before a device's first row. | Not traced. Only this release states that gap as uncertain, so the two were probably of different releases. |
+| During a rolling upgrade, `GetHistory` differed between two twins, near an uncertain gap before a device's first row. | Not traced. The two may have been of different releases, which state such a gap differently. |
 | In a mixed cluster, a renumbered code stayed fresh. | Expected: [the fix](../bugs/history/core-renumbered-states-keep-live-code.md) needs `rough-losses`, which a twin of 0.5.0 holds back. |
 | After a checkpoint of a former epoch is damaged, each `backup` exits with status 1, although it is complete. | Intended. Without that list of files it cannot tell which are obsolete, so it deletes none, and names the checkpoint. |
 | On 48 kbps, a standby redials restarted twins up to 17 s late. A kill of the active gateway then left `high` stale for up to 2.3 s, against 0 in 0.5.0. | The cost of keeping `link_kbps`. It is within the 3 s of a takeover. |
