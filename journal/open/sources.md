@@ -110,3 +110,9 @@ A simulated controller's clock was 12 s behind, with `timestamps: server`, and t
 By reading, the server first repeats the unacknowledged changes in a complete response with a present time of publication. Its newest change is dated then, and
 no later one can precede it. Nothing in that response says that a queue follows. A fix would have to store the source clock's offset across processes, or hold back
 the first responses after a crash. Neither was built, and no test covers the late dating.
+
+## A result between two polls
+
+A result counts each input with its newest sample, and is good once a later one has come. A polled OPC UA tag can change between the two. Against a simulated server 60 ms away,
+85 of 239 results then differed from those of the server's own values. Most are held, but in another run 15 of 240 were not. The inputs' samples are right. A slower input that rests gives the same samples, so
+the result could only be held beside every input without a sample of its own time. That would leave `require_measured` undetermined for all inputs of different rates, and was not built.

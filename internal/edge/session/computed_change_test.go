@@ -3,6 +3,7 @@ package session
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -76,7 +77,7 @@ func TestChangesThatAreAKnownSpacingApartAreSeparateScans(t *testing.T) {
 		h.check(h.writeScan(sample))
 	}
 	results := h.listComputed(0)
-	expect.Equal(t, "the last results", results[len(results)-2:], []string{"900 good 1", "1000 good 0"})
+	expect.Equal(t, "the last results", results[len(results)-2:], []string{"900 held 1", "1000 good 0"})
 }
 
 // A poll that takes longer than its interval has a and b in one row, or in two.
@@ -120,5 +121,28 @@ func TestExtraSampleSplitsNoLaterScan(t *testing.T) {
 		actual := fmt.Sprint(results[len(results)-len(expected):])
 		actual = strings.NewReplacer("good ", "", "held ", "").Replace(actual)
 		expect.Equal(t, fmt.Sprint("the results after an extra sample at ", extraMs), actual, fmt.Sprint(expected))
+	}
+}
+
+// The scans are those of TestExtraSampleSplitsNoLaterScan, and every sixth has a second sample of a.
+func TestExtraSamplesGiveNoGoodResultOfTwoScans(t *testing.T) {
+	for _, extraMs := range []int64{3, 50, 150, 400} {
+		var samples []deliveredSample
+		for scan := range int64(40) {
+			timeMs, value := 1000*(scan+1), schema.Value(scan)
+			samples = append(samples, deliveredSample{inputSample{timeMs, 0, value, schema.Good}, timeMs},
+				deliveredSample{inputSample{timeMs + 100, 1, value, schema.Good}, timeMs + 100})
+			if scan%6 == 0 && (scan > 0 || extraMs == 150) {
+				samples = append(samples,
+					deliveredSample{inputSample{timeMs + extraMs, 0, value, schema.Good}, timeMs + extraMs})
+			}
+		}
+		h := newComputingHarness(t, "a - b")
+		h.deliverSamples(samples)
+		const warmUpCount = 8
+		mixed := slices.DeleteFunc(h.listComputed(0)[warmUpCount:], func(text string) bool {
+			return !strings.HasSuffix(text, " good 1")
+		})
+		expect.Equal(t, fmt.Sprint("the mixed results with extra samples at ", extraMs), mixed, []string{})
 	}
 }

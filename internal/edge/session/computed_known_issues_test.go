@@ -50,3 +50,13 @@ func TestFirstChangesOfAFastScanAreNotMixed(t *testing.T) {
 	results := h.listComputed(0)
 	expect.Failure(t, slices.Contains(results, "1000 good -6"), "the results are %v", results)
 }
+
+// b rises by 1 every 100 ms, and is polled every 300 ms. A b that rests until 400 ms gives the device the same samples.
+func TestResultBetweenTwoPollsOfAnInputIsNotGood(t *testing.T) {
+	h := newComputingHarness(t, "a - b")
+	h.check(h.writeScan(inputSample{timeMs: 100, value: 9}, inputSample{timeMs: 100, channel: 1, value: 1}))
+	h.check(h.writeScan(inputSample{timeMs: 200, value: 9}))
+	h.check(h.writeScan(inputSample{timeMs: 400, value: 9}, inputSample{timeMs: 400, channel: 1, value: 4}))
+	results := h.listComputed(0)
+	expect.Failure(t, slices.Contains(results, "200 good 8"), "the results are %v", results)
+}

@@ -60,6 +60,7 @@ type computedOutput struct {
 	last                        queuedSample
 	scanSpacingMs, scanSpreadMs int64
 	scanCount                   int
+	spread                      steadySpread
 	// heldMs is the time of the newest held result, also of an earlier start. Each new result follows floorMs.
 	heldMs, floorMs int64
 	hasResult       bool
@@ -197,8 +198,15 @@ func (o *computedOutput) findScan() inputScan {
 func (o *computedOutput) isInScan(input *computedInput, first *queuedSample) bool {
 	next := &input.pending[0]
 	distanceMs := next.TimeMs - first.TimeMs
-	return distanceMs == 0 || next.writeNumber == first.writeNumber || distanceMs < maxScanSpreadMs &&
-		2*distanceMs < min(next.minSpacingMs, first.minSpacingMs) &&
+	return distanceMs == 0 || next.writeNumber == first.writeNumber || o.spread.covers(distanceMs) ||
+		2*distanceMs < min(next.minSpacingMs, first.minSpacingMs) && o.mayBeInScan(input, first)
+}
+
+// mayBeInScan is isInScan for samples with different timestamps, whatever spacings their inputs have had before.
+func (o *computedOutput) mayBeInScan(input *computedInput, first *queuedSample) bool {
+	next := &input.pending[0]
+	distanceMs := next.TimeMs - first.TimeMs
+	return o.spread.covers(distanceMs) || distanceMs < maxScanSpreadMs &&
 		(input.wasInBothScans() && distanceMs < o.scanSpacingMs/2 ||
 			next.isRegular && first.isRegular && distanceMs < min(next.spacingMs, first.spacingMs)/2)
 }
@@ -343,6 +351,8 @@ func (o *computedOutput) findMaxQuality(input *computedInput, scan *inputScan) s
 		input.current.isOutdated && input.current.TimeMs < scan.first.TimeMs,
 		o.late == nil && o.isInterrupted(input, scan), !isSettled && input.withheldUntil == Never:
 		return schema.NoData
+	case len(input.pending) > 0 && !input.isOrderedWith(scan) && o.mayBeInScan(input, &scan.first):
+		return schema.Held // The result can pair two scans of the source.
 	case isSettled && (len(input.pending) == 0 || input.pending[0].Quality != schema.Held):
 		return schema.Good
 	case !isSettled && o.late == nil && !input.isHeldBySource(scan) && input.isExpectedAt(scan.timeMs):
@@ -386,6 +396,7 @@ func (o *computedOutput) takeScan(scan *inputScan, view sampleView) {
 	o.limitSources(scan.first.TimeMs, view)
 	if o.late == nil {
 		o.scanSpreadMs = scan.timeMs - scan.first.TimeMs
+		o.spread.addScan(o.scanSpreadMs)
 		if o.scanCount++; o.last.TimeMs != 0 {
 			o.scanSpacingMs = scan.timeMs - o.last.TimeMs
 		}

@@ -8,6 +8,9 @@
 
 **Fix:** A spacing below 10 ms does not count, and three steady ones replace the shortest. The 12,000 simulated runs of on-change inputs still have no wrong result.
 
-**Test:** `TestExtraSampleSplitsNoLaterScan`.
+That left 3 to 7 such results per extra sample. So a spread that most recent scans had now joins samples whatever their spacings are, and a result is held if an input's
+next sample may have belonged to its scan.
 
-**Cost:** Up to four scans after an extra sample still have a result for each timestamp.
+**Test:** `TestExtraSampleSplitsNoLaterScan`, `TestExtraSamplesGiveNoGoodResultOfTwoScans`.
+
+**Cost:** About eight results after an extra sample are held, as are some more of on-change inputs. Extra samples before any two scans have been joined still give a good result for each timestamp.
