@@ -871,3 +871,13 @@ A model that wrote none of these changes read every removed line of a test or ch
 
 The new tests of 31 commits ran with their product files at the parent. Those of 22 failed, and so did the tests of db26d099 and c96b43c9 without their fixes. Those of 84e24ef3 and b289a985 are expected failures. The other six need a fix's new names and were not checked.
 Tests that need another program or several processes did not run.
+
+## The changes after 6e3198f2
+
+A model that wrote none of these changes read every removed line of a test or checker from 6e3198f2 to 846771ec, and those of 95ea75cd.
+
+| Commit | Change | Was the old test wrong? | As strict? |
+| --- | --- | --- | --- |
+| 495bf8cb | `TestChangesThatAreAKnownSpacingApartAreSeparateScans` expects the result at 900 ms to be `held` instead of `good`, with the same time and value. | No. That result was right, and `good` under the former rule. The documented rule has changed, and this held result is part of its cost. | As exact as before. It fails with the check of the shortest spacing removed from `isInScan`, and with the new held case of `findMaxQuality` returning `good`. It no longer shows that a separate scan so close to the next one is `good`. |
+| fd7ed5a9 | A truncated row's losses are compared without merging equal ones. | Yes. It missed a loss that is listed twice. | Stricter, by reading |
+| 95ea75cd | A line is wrapped, and a message is shortened. | No. | Yes, by reading |
