@@ -169,6 +169,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Link rates when readings arrive on change](measurements/delivery-on-change.md)
 - [The demo's CPU on two cores](measurements/demo-cpu.md)
 - [The cost of 600 devices on one machine](measurements/device-runtime.md)
+- [The figures of 0.5.1](measurements/fifth-release-figures.md)
 - [Figures of the first release](measurements/first-release-figures.md)
 - [The first runs of a whole fleet](measurements/fleet-baseline.md)
 - [The fleet on separate machines](measurements/fleet-machines.md)
@@ -268,10 +269,13 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A watcher kept the cause `stale` of its snapshot](bugs/alarms/alarm-watch-snapshot-stays-undetermined.md)
 - [Raises that only a former leader had failed to post never notified](bugs/alarms/alertmanager-outage-of-former-leader-loses-raises.md)
 - [An alarm kept its former stale limit](bugs/alarms/audit-alarm-keeps-old-stale-limit.md)
+- [The audit reported silent devices without an alarm](bugs/alarms/audit-counts-silence-from-a-lost-epoch.md)
 - [A new rule raised a standing excursion twice](bugs/alarms/audit-new-rule-raises-twice-after-restart.md)
 - [A rollback to an old disk image gave saved rows new positions](bugs/alarms/audit-old-disk-image-repeats-alarms.md)
 - [An excursion in a unit that only backfill had was missed](bugs/alarms/audit-unit-change-before-first-contact-misses-alarm.md)
 - [An alarm stayed normal on a value that backfill had superseded](bugs/alarms/core-alarm-normal-on-superseded-value.md)
+- [An excursion in transit got the severity of a later edit](bugs/alarms/core-edit-lowers-severity-of-excursion-in-transit.md)
+- [An edited expression rule judged the former expression's result](bugs/alarms/core-edited-expression-rule-judges-former-result.md)
 - [A frame without rows discarded a former rule](bugs/alarms/core-empty-frame-discards-former-rule.md)
 - [A new rule raised an excursion from before its creation](bugs/alarms/core-new-rule-raises-earlier-excursion.md)
 - [A restart during an on delay withheld the alarm for hours](bugs/alarms/core-restart-withholds-delayed-alarm.md)
@@ -293,8 +297,11 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [The Prometheus rules paged for turbines that were out of service](bugs/alarms/prometheus-rules-page-out-of-service.md)
 - [Refused timestamps after a lost live row hid an excursion](bugs/alarms/refused-rows-after-lost-live-row-miss-alarm.md)
 - [Refused timestamps after a lost live row repeated an alarm, unmarked](bugs/alarms/refused-rows-after-lost-live-row-repeat-alarm.md)
+- [Repeated backfill raised the alarm of a returned channel again](bugs/alarms/repeated-backfill-raises-alarm-of-returned-channel.md)
 - [An excursion on a returned disk copy raised no alarm during a later one](bugs/alarms/returned-disk-copy-joins-later-excursion.md)
+- [Returned rows of a removed channel left its alarm active](bugs/alarms/returned-rows-of-removed-channel-stay-active.md)
 - [A returning channel raised its last reading again](bugs/alarms/returning-channel-repeats-raise.md)
+- [A returning copy of a disk missed alarms, and kept others active](bugs/alarms/returning-disk-copy-misses-alarms.md)
 - [The activation of `alarm-episodes` paged acknowledged chatter again](bugs/alarms/rule-activation-repeats-pages-of-acknowledged-chatter.md)
 - [`apply` accepted a wildcard that matched only expression rules](bugs/alarms/rule-apply-accepts-wildcard-that-cannot-fire.md)
 - [A late raise had the severity of a later edit](bugs/alarms/rule-edit-lowers-severity-of-late-raise.md)
@@ -316,6 +323,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A wildcard skipped a listed channel that was once an expression rule](bugs/alarms/rule-wildcard-skips-listed-computed-channel.md)
 - [A late critical raise was corrected to the time of an earlier, low edit](bugs/alarms/second-shore-escalated-raise-corrected-to-earlier-edit.md)
 - [Two copies of a disk missed alarms, and repeated others unmarked](bugs/alarms/two-disk-copies-miss-and-repeat-alarms.md)
+- [Two edits in an outage repeated or missed a raise](bugs/alarms/two-edits-in-outage-repeat-alarm.md)
 
 ### Cluster
 
@@ -337,6 +345,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A twin's load level outlasted its catch-up](bugs/cluster/overload-caught-up-twin-sheds-lanes.md)
 - [The load level oscillated, came late, or did not rise for a single site](bugs/cluster/overload-level-oscillates.md)
 - [One busy twin degraded lanes, revoked leases and stopped backfill](bugs/cluster/overload-one-twin-degrades-its-site.md)
+- [Backfill stayed stopped on idle twins after an overload](bugs/cluster/overload-slow-fall-delays-backfill.md)
 - [A panic in `Apply` ended every site on a node](bugs/cluster/panic-in-apply-stops-every-site.md)
 - [A paused device accepted future timestamps](bugs/cluster/pause-admits-future-timestamps.md)
 - [The race detector stalled a burst of commands until they expired](bugs/cluster/race-detector-stalls-a-burst.md)
@@ -413,6 +422,8 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A bad sample at an edge shortened the hour before](bugs/history/client-bad-sample-shortens-previous-increase.md)
 - [Renumbering states renamed the past](bugs/history/client-renumbered-states-relabel-history.md)
 - [A whole window lacked a removed device](bugs/history/consumer-window-export-omits-removed-device.md)
+- [An edit of a channel during an outage stored its last reading twice](bugs/history/core-list-change-in-outage-stores-reading-twice.md)
+- [After a renumbering of `states`, the former code stayed fresh under another name](bugs/history/core-renumbered-states-keep-live-code.md)
 - [A fault across midnight was in neither day](bugs/history/counter-fault-at-boundary-loses-increase.md)
 - [Five faults of a meter gave a wrong `increase` with a small bound](bugs/history/counter-faults-with-a-small-bound.md)
 - [A signed rollover gave an increase of 0](bugs/history/counter-signed-rollover-zeroes-increase.md)
@@ -428,6 +439,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A twin that caught up from the log lacked statistics](bugs/history/operator-returning-twin-lacks-statistics.md)
 - [The manual's --origin 06:00 was refused](bugs/history/origin-time-of-day-is-refused.md)
 - [fastparquet misread exports](bugs/history/parquet-export-misread-by-fastparquet.md)
+- [An error value of a plausible size counted as an `increase` if its window was read alone](bugs/history/plausible-error-value-counts-if-read-alone.md)
 - [A counter that is reset every 15 minutes had no `increase`](bugs/history/quarter-hour-counter-has-no-increase.md)
 - [The month's recipe billed the time of faults](bugs/history/recipe-bills-faults-at-the-mean.md)
 - [Expired states of 0.5.0 got a guessed name](bugs/history/released-states-get-a-guessed-name.md)
@@ -455,6 +467,8 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [Rejected frames hid alarms for as long as an overload lasted](bugs/link/fixes-abandoned-frames-hide-crossing.md)
 - [While a twin was down, a new standby had no link for 8 s](bugs/link/fixes4-new-standby-waits-for-dead-twin.md)
 - [A restarted gateway with a slow wall clock kept its link exhausted in the new day](bugs/link/fixes4-slow-gateway-clock-keeps-link-exhausted.md)
+- [Deferred frames hid alarms for as long as their lane's storm lasted](bugs/link/fixes7-deferral-hides-alarms.md)
+- [Handshakes after a restart of all twins took a satellite link above its rate](bugs/link/handshakes-exceed-link-rate.md)
 - [Keepalives made `normal` and `low` stale without a further step](bugs/link/keepalives-make-normal-stale.md)
 - [The backfill of other sites blinded a healthy one](bugs/link/limit-backfill-of-other-sites-blinds-site.md)
 - [An import that had ended stopped backfill for minutes](bugs/link/limit-ended-import-degrades-idle-link.md)
@@ -476,7 +490,9 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A wide lane defeated decimation and was never shed](bugs/link/link-wide-lane-defeats-decimation.md)
 - [With a long lag limit, lanes stayed widened and backfill waited for hours](bugs/link/long-lag-limit-delays-recovery.md)
 - [`low` missed a longer lag limit after a surge](bugs/link/longer-lag-limit-missed-after-a-surge.md)
+- [On a narrow link, `normal` and `low` were never repaired, or shed without need](bugs/link/narrow-link-never-repairs-low.md)
 - [A gateway that returned to 0.5.0 could not reach busy twins](bugs/link/operator-downgraded-gateway-cannot-join-busy-twins.md)
+- [A wrong wall clock made a gateway forget a link's usage](bugs/link/operator-slow-gateway-clock-overspends-budget.md)
 - [On a narrow link, parity made `normal` stale without a further step](bugs/link/parity-starves-narrow-link.md)
 - [Without a downlink, four new guards stopped `high`](bugs/link/record-guard-changes-stop-one-way-frames.md)
 - [On a link with a budget, a running gateway missed the twins' start](bugs/link/record-metered-gateway-misses-start-of-twins.md)
@@ -492,8 +508,10 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A small backfill lengthened every `high` frame](bugs/link/small-backfill-lengthens-high-frames.md)
 - [A sparse link's copy was lost with its original](bugs/link/sparse-copy-shares-its-originals-fate.md)
 - [A standby's start took a slow link above its rate](bugs/link/standby-exceeds-link-rate.md)
+- [A standby took over at the estimate of the throttled gateway](bugs/link/takeover-keeps-throttled-estimate.md)
 - [Training took calm rows for expensive ones](bugs/link/training-selects-calm-windows.md)
 - [Training failed with weights that are not numbers](bugs/link/training-yields-nan-weights.md)
+- [A model's download stayed suspended behind an object that no node needed](bugs/link/unneeded-object-suspends-model.md)
 - [A slow channel's widened reading preceded its announcement's effective time](bugs/link/widened-reading-precedes-effective-time.md)
 
 ### Operations
@@ -512,8 +530,10 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [`bench` failed if a twin restarted while it read history](bugs/operations/bench-fails-at-restart-during-history-read.md)
 - [`bench` reported right values as violations of P1](bugs/operations/bench-reports-right-values.md)
 - [Any damage made a backup in one file unusable](bugs/operations/damaged-sealed-file-voids-backup-file.md)
+- [Twins with an empty catalog confirmed no installed revision](bugs/operations/empty-catalog-confirms-no-installed-revision.md)
 - [Without systemd, a second `install` did not reload the node](bugs/operations/install-without-systemd-starts-second-process.md)
 - [An interrupted revocation left the token valid](bugs/operations/interrupted-revocation-leaves-token-valid.md)
+- [A planned rule that came with a corrected unit took the former one](bugs/operations/new-rule-keeps-former-unit.md)
 - [A name that changed from a device to a gateway kept its credential](bugs/operations/node-keeps-credential-of-former-role.md)
 - [A shorter `audit_retention` deleted the audit log without consent](bugs/operations/operator-audit-log-deleted-without-consent.md)
 - [The daily backup failed after the guide's first backup](bugs/operations/operator-backup-timer-fails-after-manual-backup.md)
@@ -525,6 +545,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A restore from an older deployment directory revived a revoked token](bugs/operations/operator-restore-revives-revoked-token.md)
 - [A revocation from an older deployment directory revoked nothing](bugs/operations/operator-revocation-misses-rotated-credential.md)
 - [A second upgrade ran the plan of the first, abandoned one](bugs/operations/operator-second-upgrade-reverts-plan.md)
+- [Under the systemd unit, every clean restart of a device read as a crash](bugs/operations/operator-unit-chown-makes-restart-a-gap.md)
 - [An added site's first rules missed its earlier readings](bugs/operations/ops-added-site-misses-early-alarms.md)
 - [`backup` replaced a good file with an empty one](bugs/operations/ops-backup-without-sites-succeeds.md)
 - [A device whose input had ended ignored reloads](bugs/operations/ops-device-ignores-reload-after-input-ends.md)
@@ -567,12 +588,16 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [One stopped site blocked the backup of the others, and could not be restored alone](bugs/operations/panicked-site-blocks-backup-and-restore.md)
 - [`recover` succeeded on a replica without a usable snapshot](bugs/operations/recover-accepts-damaged-snapshot.md)
 - [Rows in a former data directory counted as saved](bugs/operations/reload-to-other-data-directory-reports-saved.md)
+- [`restore --replace-site` left a lost catalog stuck](bugs/operations/replace-site-leaves-catalog-stuck.md)
 - [`restore` only mentioned the clock, after it had restored](bugs/operations/restore-does-not-confirm-clock.md)
+- [A node took its own revisions for forged ones after the authority was replaced](bugs/operations/retired-authority-voids-own-revisions.md)
+- [`rollout rotate` wrote a former Alertmanager password](bugs/operations/rotation-reverts-local-settings.md)
 - [`status` named no cause while only the catalog was stuck](bugs/operations/status-omits-unavailable-catalog.md)
 - [After a restore, missing backups never fired an alert](bugs/operations/storage-backup-alert-never-fires-after-restore.md)
 - [Twins that restarted empty replaced their only backup file](bugs/operations/storage-file-backup-replaced-by-empty-site.md)
 - [A backup to a file replaced the last copy of a lost sealed file](bugs/operations/storage-file-backup-replaces-last-copy.md)
 - [One twin from an older deployment directory deleted history everywhere](bugs/operations/storage-stale-directory-twin-deletes-history.md)
+- [`rollout undo` ended `hold_capabilities` without asking](bugs/operations/undo-ends-hold-of-capabilities.md)
 - [Unfinished handshakes excluded gateways, peers and devices](bugs/operations/unfinished-handshakes-exclude-nodes.md)
 - [`backup` replaced a file that it could not read](bugs/operations/unreadable-backup-is-replaced.md)
 - [The upgrade test failed when it ran long](bugs/operations/upgrade-test-duration.md)
@@ -722,6 +747,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [After a restore, the pending rows of a lane that had been empty read as a certain `no_data`](bugs/rows/empty-lane-hides-its-skipped-rows.md)
 - [A damaged first row with an estimated time was in no gap](bugs/rows/estimated-first-row-among-other-samples.md)
 - [Evicted rows with refused timestamps leave no gap after a restore](bugs/rows/evicted-refused-rows-are-not-marked.md)
+- [A sample that had expired directly before the horizon was in no gap](bugs/rows/expired-sample-at-the-horizon-has-no-gap.md)
 - [A device's first rows read as `no_data` after all twins had lost their disks](bugs/rows/first-rows-read-no-data-after-empty-start.md)
 - [Readings of the first 250 ms of a crash were in no gap](bugs/rows/gap-of-a-crash-starts-late.md)
 - [Lost and pending rows of a start within an outage read as `no_data`](bugs/rows/intermediate-start-channel-reads-no-data.md)
@@ -749,11 +775,14 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [In an outage, `Write` drifted to a wall clock that it had refuted](bugs/rows/record-outage-adopts-wrong-wall-clock.md)
 - [Devices kept using a `min_delay` that had been refuted](bugs/rows/record-refuted-min-delay-keeps-ages-low.md)
 - [A sample with a refused timestamp ended a lost gap](bugs/rows/refused-sample-ends-lost-gap.md)
+- [Four wrong gaps of the seeded simulation at a run's end, and one at a damaged row](bugs/rows/refused-samples-hide-end-of-replaced-disk.md)
 - [A restore to before a device's first checkpoint leaves evicted rows in no gap](bugs/rows/restore-before-first-checkpoint.md)
 - [Rows that only a newer copy of a disk had counted as saved](bugs/rows/returned-disk-copy-hides-rows.md)
 - [Rows after an unreadable block never became durable](bugs/rows/rewrite-stops-at-unreadable-block.md)
 - [Rows of a short start after a clean stop were in no gap](bugs/rows/short-crash-after-clean-stop-in-no-gap.md)
 - [A slow channel that lacked nothing had a certain `lost` gap](bugs/rows/slow-channel-has-certain-lost-gap.md)
+- [Rows that a snapshot's rollback under a running host destroyed read as `no_data`](bugs/rows/snapshot-rollback-reads-as-certain-downtime.md)
+- [A channel without an interval had a certain `lost` gap for a damaged row that lacked it](bugs/rows/sparse-channel-has-certain-lost-gap.md)
 - [Dropped rows of a split decimated frame read as `no_data`](bugs/rows/split-decimated-frame-hides-loss.md)
 - [A damaged header moved estimated times back](bugs/rows/spool-damaged-header-shifts-estimated-times.md)
 - [A step back of the timestamps at a crash hid the last rows](bugs/rows/step-back-at-a-crash-hides-the-last-rows.md)
@@ -771,7 +800,16 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 ### Sources
 
 - [A slow channel's backward timestamp got no warning after a restart](bugs/sources/backward-time-of-slow-channel-unreported.md)
+- [A good result mixed two scans of punctual on-change inputs](bugs/sources/clients-computed-result-ignores-sample-of-its-own-time.md)
+- [A crash disputed the right samples of an OPC UA array's resting members](bugs/sources/clients-crash-disputes-right-member-samples.md)
+- [A dead letter's valid readings were stored a second time](bugs/sources/clients-dead-letter-stores-valid-readings-again.md)
 - [A failed row was good if its flag had another spelling, role or place](bugs/sources/clients-flag-spelling-makes-failed-row-good.md)
+- [A mean of two Modbus inputs never had a value if a poll took longer than `interval`](bugs/sources/clients-modbus-mean-of-two-inputs-never-has-a-value.md)
+- [One Modbus timeout at a start limited a unit's requests to one register for an hour](bugs/sources/clients-one-modbus-timeout-limits-requests-for-an-hour.md)
+- [One slow unit stopped all polled OPC UA tags](bugs/sources/clients-one-slow-unit-stops-all-polled-tags.md)
+- [A polled OPC UA tag was held at a value that the server no longer had](bugs/sources/clients-polled-tag-is-held-at-wrong-value.md)
+- [`probe` took message numbers for machines, and `init` blamed its list](bugs/sources/clients-probe-takes-message-numbers-for-machines.md)
+- [The checks of units left a gap before most changes of a distant OPC UA tag](bugs/sources/clients-unit-checks-leave-gaps-before-changes.md)
 - [A broker's stall selected MQTT 3.1.1](bugs/sources/connector-broker-stall-downgrades-mqtt.md)
 - [A broker's backlog got the time of the reconnection](bugs/sources/connector-broker-stall-misdates-backlog.md)
 - [A tag that once chattered kept a lower sampling rate](bugs/sources/connector-burst-lowers-sampling-permanently.md)
@@ -842,6 +880,9 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [The rules for `id` and error columns refused ordinary input](bugs/sources/fixes-row-numbers-per-message-are-refused.md)
 - [One unanswered unit at the start made the readings of all tags faults](bugs/sources/fixes-start-beside-unanswered-unit-faults-all-tags.md)
 - [The checks of units made `high` stale on a distant OPC UA server](bugs/sources/fixes5-unit-checks-make-high-stale.md)
+- [One extra sample made results mix two scans for the next hundred](bugs/sources/fixes6-one-extra-sample-splits-scans.md)
+- [After a reload, an outage did not end a slow input with QoS 0](bugs/sources/fixes6-reload-forgets-qos0-input.md)
+- [Renaming a scaled channel ended its check of the unit](bugs/sources/fixes6-rename-forgets-source-unit.md)
 - [What no device could decide while held values had no flag](bugs/sources/held-values-without-a-flag.md): **superseded** by [held values are flagged](bugs/sources/../../decisions/held-and-disputed.md).
 - [Editing one channel stored the other channels' repeated rows again](bugs/sources/known-repeated-file-after-other-channel-edit.md)
 - [Automatic changes of type used up the channel lists](bugs/sources/known-source-types-exhaust-channel-lists.md)
@@ -866,6 +907,7 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A structure was decoded with its former definition](bugs/sources/peer-opcua-structure-change-swaps-members.md)
 - [A server's limits were applied in the wrong direction](bugs/sources/peer-opcua-unequal-buffers-prevent-connection.md)
 - [`probe` left out a text, and chose one of two timestamps, without a message](bugs/sources/probe-leaves-out-texts-and-times-silently.md)
+- [A restart misdated the changes that an OPC UA server had queued](bugs/sources/restart-misdates-queued-changes.md)
 - [The test for a bound client ID prevented the connection](bugs/sources/second-device-binding-test-prevents-connection.md)
 - [A computed channel that read another mixed scans](bugs/sources/second-device-chained-channel-mixes-scans.md)
 - [With `time_resolution`, a crash stored a pulse twice](bugs/sources/second-device-crash-repeats-or-drops-pulse.md)
@@ -974,9 +1016,11 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A column in mapping.fault was ignored](bugs/sources/sources-fault-column-ignored-with-quality-field.md)
 - ["No error" and 0.0 counted as faults](bugs/sources/sources-good-error-cell-counts-as-fault.md)
 - [A high result of 1 Hz was stale beside a slower input](bugs/sources/sources-high-result-stale-beside-slow-input.md)
+- [A result kept a slow input's former value through an outage of MQTT](bugs/sources/sources-outage-hides-slow-input-change.md)
 - [A restart lost a slow input that is read through another computed channel](bugs/sources/sources-restart-forgets-nested-slow-input.md)
 - [A restart just after a slow input's sample lost that input](bugs/sources/sources-restart-forgets-recent-slow-input.md)
 - [An export with a row number was refused](bugs/sources/sources-row-id-column-refuses-file.md)
+- [A second restart lost a slow input](bugs/sources/sources-two-restarts-forget-slow-input.md)
 - [A stop during a restart of the device dropped lines that it had read](bugs/sources/stop-during-restart-drops-read-lines.md)
 - [Machines that only a column `id` told apart shared a channel](bugs/sources/table-id-column-mixes-machines.md)
 - [Turbines with a number entered one stream](bugs/sources/two-turbines-by-number.md)
@@ -1010,3 +1054,4 @@ its time, and [the manual](../README.md#documentation) describes today's. `.ci/i
 - [A restore left a hole at a Sparkplug host](bugs/sparkplug/sparkplug-restore-drops-host-backfill.md)
 - [A Sparkplug host got no backfill of a channel that fell silent in an outage](bugs/sparkplug/sparkplug-silent-channel-of-fresh-device-loses-outage.md)
 - [A Sparkplug host lacked a removed channel of a stale device](bugs/sparkplug/sparkplug-stale-device-omits-removed-channel.md)
+- [The search for tails sent live samples again as historical ones](bugs/sparkplug/tail-search-repeats-live-samples.md)

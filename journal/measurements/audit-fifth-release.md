@@ -104,3 +104,17 @@ None showed its bug. Each failed set-up has since given the right result.
 | `shore-missing-write-ahead-log-undetected` | It waits for a new snapshot, which may have been written already. It passed in 2 of 2 further runs, and the race remains. |
 | `read-export-of-silent-channel-times-out` | It sizes its history by a timed read, which took 6.9 and then 1.2 s under load, and so overshot the API's timeout. It passed unchanged on 6f40f4c1. |
 | `install-races-on-one-machine` | Its 40 installations did not end within 60 s at a load average above 400. That cause is inferred: at 60 they took 13 s, and the installer is unchanged. |
+
+## The audit of 0.5.1
+
+The checkers and reproductions are independent and model-made, and all data is simulated. The last change of the product is 495bf8cb.
+
+| Check | Build | Result |
+| --- | --- | --- |
+| A record of 407,000 requests under 1,800 faults, against 89 promises, seed 4401 | 846771ec | Nothing broken with one release. The upgrade from 0.5.0 had [two reports](../open/checks.md#leads-of-the-last-record). It made 7.7 million checks of P1, and 2.4 million of P3. It covers no source, no Python and no Sparkplug. |
+| Upgrades from each of five releases with several sites, history, alarms, a backup and unsent spools, and from a4617861 in six orders under load | 330db131 | 11 of 11 read the same |
+| 11,242 new runs of the seeded simulation | Five builds from b21284bf to 49755429 | 25 failed, all with b21284bf too. None lost a saved reading or had a value outside its bound. Each kind is fixed, or a known issue. |
+| [The fleet's hour](fleet-soak.md#the-second-hour) | b21284bf | No report |
+
+Of the reproductions, `limit-low-import-makes-normal-stale` and `clients-restart-disputes-whole-second-source` still fail, as known issues. `operator-removed-site-is-never-scrubbed` fails its
+control too.

@@ -36,11 +36,11 @@ cause was not traced, and `.ci/run` runs that test alone. The search for planted
 
 ## Leads of the last record
 
-An independent, model-made check of a record against 89 promises left these, each seen once on simulated data.
+An independent, model-made check of a record against 89 promises left these, on simulated data.
 
 | Report | State |
 | --- | --- |
-| During a rolling upgrade, `GetHistory` differed between two twins, near an uncertain gap before a device's first row. | Not traced. The two may have been of different releases, which state such a gap differently. |
+| During a rolling upgrade, `GetHistory` or `GetWindows` differed between two twins, 8 times in two runs. | Not traced. The three scenarios with one release had no difference, and the releases state gaps differently. The checker does not record which release answered. |
 | In a mixed cluster, a renumbered code stayed fresh. | Expected: [the fix](../bugs/history/core-renumbered-states-keep-live-code.md) needs `rough-losses`, which a twin of 0.5.0 holds back. |
 | After a checkpoint of a former epoch is damaged, each `backup` exits with status 1, although it is complete. | Intended. Without that list of files it cannot tell which are obsolete, so it deletes none, and names the checkpoint. |
 | On 48 kbps, a standby redials restarted twins up to 17 s late. A kill of the active gateway then left `high` stale for up to 2.3 s, against 0 in 0.5.0. | The cost of keeping `link_kbps`. It is within the 3 s of a takeover. |

@@ -2,6 +2,7 @@ package session
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -59,4 +60,25 @@ func TestResultBetweenTwoPollsOfAnInputIsNotGood(t *testing.T) {
 	h.check(h.writeScan(inputSample{timeMs: 400, value: 9}, inputSample{timeMs: 400, channel: 1, value: 4}))
 	results := h.listComputed(0)
 	expect.Failure(t, slices.Contains(results, "200 good 8"), "the results are %v", results)
+}
+
+// b follows a by 200 ms: every second at first, as in a scan, and then at irregular times.
+func TestDifferenceOfAFollowerIsSeenOnceItsChangesAreIrregular(t *testing.T) {
+	h := newComputingHarness(t, "a - b")
+	const regularCount, changeCount = 8, 40
+	var timeMs int64
+	for index := range changeCount {
+		spacingMs := int64(1000)
+		if index >= regularCount {
+			spacingMs = []int64{300, 2600, 900, 1700}[index%4]
+		}
+		timeMs += spacingMs
+		for channel, lagMs := range []int64{0, 200} {
+			h.check(h.writeScan(inputSample{timeMs: timeMs + lagMs, channel: channel, value: schema.Value(index)}))
+		}
+	}
+	results := h.listComputed(0)
+	lastResults := results[len(results)-10:]
+	isSeen := slices.ContainsFunc(lastResults, func(text string) bool { return strings.HasSuffix(text, " 1") })
+	expect.Failure(t, !isSeen, "no difference of 1 is among the last results %q", lastResults)
 }
